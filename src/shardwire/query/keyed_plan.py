@@ -6,6 +6,7 @@ matched, and the coordinating worker stores the others as one new shard.
 
 from collections.abc import Sequence
 from copy import copy
+from typing import cast
 
 import numpy as np
 import pyarrow as pa
@@ -83,8 +84,8 @@ class UpsertPlan(ExtentPlan):
     _key_columns: tuple[int, ...]
     _index: KeyIndex
     _blocks: list[Block]
-    # The staged values of each assigned column.
-    _values: dict[int, pa.Array]
+    # The staged values of the assigned columns, in the array's order.
+    _values: pa.RecordBatch
 
     def __init__(self, schema: pa.Schema, row_schema: pa.Schema, on: Sequence[str]) -> None:
         super().__init__(schema, schema)
@@ -126,16 +127,16 @@ class UpsertPlan(ExtentPlan):
             )
         plan.filter = _compile_key_filter(None, test, self.schema)
         plan._blocks = blocks
-        plan._values = {
-            index: decode_values(blocks[source], self.schema.field(index).type)
-            for index, source in enumerate(self._sources)
-            if source is not None and index in self.assigned_indices
-        }
+        assigned = sorted(self.assigned_indices)
+        plan._values = decode_values(
+            [blocks[cast(int, self._sources[index])] for index in assigned],
+            [self.schema.field(index).type for index in assigned],
+        )
         plan.byte_count = (
             plan.filter.byte_count
             + plan._index.byte_count
             + sum(map(len, blocks))
-            + sum(values.nbytes for values in plan._values.values())
+            + plan._values.get_total_buffer_size()
         )
         return plan
 
@@ -145,13 +146,10 @@ class UpsertPlan(ExtentPlan):
         row_count = base.row_count + base.deleted_count
         key_blocks = gather_blocks([(list(map(get_block, self._key_columns)), indices)])
         matched_rows = self._index.find_keys(key_blocks)
-        changed, taken = {}, pa.array(matched_rows)
-        for index, values in self._values.items():
-            block, data_type = get_block(index), self.schema.field(index).type
-            if (
-                replaced := replace_values(block, data_type, indices, values.take(taken))
-            ) is not None:
-                changed[index] = replaced
+        blocks = {index: get_block(index) for index in sorted(self.assigned_indices)}
+        changed = blocks and replace_values(
+            blocks, self.schema, indices, self._values.take(matched_rows)
+        )
         if not changed:
             return RewrittenBlocks({}, None, matched_rows=matched_rows)
         live_indices, ranks = None, np.arange(row_count) if indices is None else indices

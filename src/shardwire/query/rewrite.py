@@ -39,7 +39,7 @@ from shardwire.query.column_plan import compile_column_change
 from shardwire.query.extent_plan import ExtentPlan, RewrittenBlocks, Steps
 from shardwire.query.keyed_plan import UpsertPlan
 from shardwire.query.messages import Mutation
-from shardwire.query.patching import replace_rows
+from shardwire.query.patching import splice_rows
 from shardwire.schema import deserialize_schema, get_field_id, is_nested_type, is_string_type
 
 
@@ -100,7 +100,6 @@ class MutationPlan(ExtentPlan):
         row_count: int,
         indices: Indices | None,
     ) -> dict[int, Block]:
-        all_rows = BlockRows(self.schema, get_block, row_count)
         matching_rows = BlockRows(self.schema, get_block, row_count, indices)
         replacements, byte_count = {}, 0
         for index, expression in assignments.items():
@@ -110,14 +109,13 @@ class MutationPlan(ExtentPlan):
                 if values.null_count and not field.nullable:
                     raise InvalidRequestError(f"cannot assign NULL to non-nullable {field.name!r}")
                 check_enum_values(field, values)
-                if indices is not None:
-                    values = replace_rows(all_rows.get_column(index), indices, values)
                 if pa.types.is_float16(field.type):
                     values = convert_array(values, field.type)
                 elif not (is_string_type(field.type) or is_nested_type(field.type)):
                     # All forms of a string or nested type have the same blocks.
                     values = values.cast(field.type)
-                replacements[index] = encode_column(values)
+                patch = encode_column(values)
+            [replacements[index]] = splice_rows([get_block(index)], indices, [patch])
             byte_count += len(replacements[index])
             check_value_bytes(byte_count)
         return replacements
