@@ -90,6 +90,23 @@ def test_gather_returns_the_verified_rows(name, row_count, tmp_path):
     assert_correct_or_refused(gather_rows, table, tmp_path / "blocks")
 
 
+@pytest.mark.parametrize("name", ["value", "is_alarm", "site", "message"])
+def test_gather_refuses_a_large_block_with_any_changed_header(name):
+    """These blocks exceed the size that is verified before its use."""
+    column = TABLES["events"].generate_batch(0, 0, 70_000)[name]
+    table = encoding.build_table([[encoding.encode_column(column)]])
+    entries = np.repeat(table.entries, (600 << 10) // len(table.memory) + 2, axis=0)
+    masks = np.random.default_rng(0).random((len(entries), len(column))) < 0.15
+    selections, words = build_selections(masks), table.memory.view(np.int64)
+    encoding.gather_extent(table._replace(entries=entries), selections)
+    for position in list_sensitive_positions(table):
+        for bits in (1, 8, 1 << 6, 1 << 17, 1 << 23, 1 << 39, -(1 << 63)):
+            words[position // 8] ^= bits
+            with pytest.raises(encoding.CorruptBlockError):
+                encoding.gather_extent(table._replace(entries=entries), selections)
+            words[position // 8] ^= bits
+
+
 @pytest.mark.parametrize("row_count", ROW_COUNTS)
 def test_filter_decides_by_the_verified_values(row_count, tmp_path):
     batches = build_batches("events", row_count)

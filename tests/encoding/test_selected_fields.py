@@ -2,12 +2,14 @@
 
 import ctypes
 import mmap
+from itertools import combinations
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from shardwire import encoding
+from shardwire.expressions import compile_filter
 from tests.encoding.columns import build_selections
 
 TILE_SIZE = 2048
@@ -105,3 +107,30 @@ def test_pieces_with_and_without_suffixes_are_merged(pattern):
     expected = pa.concat_batches([batch.filter(mask) for batch in batches])
     encoding.validate_chunk(extent, [len(expected)])
     assert encoding.decode_batch(encoding.list_blocks(extent, 0), expected.schema) == expected
+
+
+@pytest.mark.parametrize("width", [2, 7, 10, 30, 31, 33])
+@pytest.mark.parametrize("base", [-(2**63), -5, 2**63 - 2**33])
+def test_interval_selects_the_same_fields_as_numpy(width, base):
+    rng, row_count = np.random.default_rng(width), ROW_COUNTS[1]
+    values = base + rng.integers(1 << width, size=row_count)
+    values[:2] = base, base + (1 << width) - 1
+    batch = pa.record_batch({"value": values})
+    table = encoding.build_table([encoding.encode_batch(batch)])
+    limits = [-(2**63), *sorted(values[:5].tolist()), 2**63 - 1]
+    for low, high in combinations(limits, 2):
+        row_filter = compile_filter(f"value >= {low} AND value <= {high}", batch.schema)
+        selections, _ = row_filter.select_batch(table, encoding.select_all_rows([row_count]))
+        expected = values[(low <= values) & (values <= high)]
+        [block] = encoding.list_blocks(encoding.gather_extent(table, selections), 0)
+        assert np.array_equal(encoding.decode_column(block, pa.int64()), expected)
+
+
+@pytest.mark.parametrize("max_length", [2, 9, 300, 5000])
+def test_sizing_counts_each_selected_byte(max_length):
+    rng, row_count = np.random.default_rng(0), ROW_COUNTS[1]
+    lengths = 8 + rng.integers(max_length, size=row_count) * (np.arange(row_count) > 3000)
+    table = encoding.build_table([[encoding.encode_column(pa.array(map(rng.bytes, lengths)))]])
+    for mask in generate_masks(rng, row_count):
+        [size] = encoding.measure_selections(table, build_selections([mask]))
+        assert size[encoding.LOGICAL_BYTES] == (4 + lengths[mask]).sum()

@@ -17,6 +17,7 @@ from shardwire.encoding.bits import (
 )
 from shardwire.encoding.jit import (
     Indices,
+    Positions,
     Words,
     borrow_as,
     cached_subroutine,
@@ -33,6 +34,7 @@ _BIT_POSITIONS = (
 )
 _EVERY_FIELD = 0x0001000100010001
 _BATCH_WORDS = 64
+POSITION_PADDING = 8
 # With fewer set bits a word, finding each is faster than looking up each byte.
 _MAX_SPARSE_BITS = 6
 
@@ -60,31 +62,38 @@ def build_bitmap(indices: Indices, row_count: int) -> Words:
 
 
 @cached_subroutine
+def write_positions(words: Words, positions: Positions) -> int:
+    """Like write_set_bits for up to 512 words. May write POSITION_PADDING more positions."""
+    target, size = borrow_unaligned(positions), 0
+    if count_bitmap_bits(words) < _MAX_SPARSE_BITS * len(words):
+        for index in range(len(words)):
+            word, slot = words[index], size
+            size += count_set_bits(word)
+            # Writing eight positions regardless of the count makes the branch predictable.
+            while slot < size:
+                for _ in range(POSITION_PADDING):
+                    positions[unsigned(slot)] = 64 * index + count_trailing_zeros(word)
+                    word &= subtract_wrapping(word, 1)
+                    slot += 1
+        return size
+    data, start = borrow_as(words, np.uint8), 0
+    for index in range(len(data)):
+        byte = data[index]
+        low, high = _BIT_POSITIONS[byte, 0] + start, _BIT_POSITIONS[byte, 1] + start
+        target[unsigned(2 * size)], target[unsigned(2 * size + 8)] = low, high
+        size += count_set_bits(signed(byte))
+        start += 8 * _EVERY_FIELD
+    return size
+
+
+@cached_subroutine
 def write_set_bits(bitmap: Words, indices: Indices, scratch: Words) -> int:
     """Write the positions of the set bits to indices, and return their count."""
-    fields, total = borrow_as(scratch, np.uint16), 0
+    positions, total = borrow_as(scratch, np.int16), 0
     for first in range(0, len(bitmap), _BATCH_WORDS):
-        words, target = bitmap[first : first + _BATCH_WORDS], borrow_unaligned(scratch)
-        size, is_sparse = 0, count_bitmap_bits(words) < _MAX_SPARSE_BITS * len(words)
-        for index in range(len(words)):
-            word = words[index]
-            if is_sparse:
-                position = size
-                size += count_set_bits(word)
-                # Writing eight positions regardless of the count makes the branch predictable.
-                while position < size:
-                    for _ in range(8):
-                        fields[unsigned(position)] = 64 * index + count_trailing_zeros(word)
-                        word &= subtract_wrapping(word, 1)
-                        position += 1
-            elif word:
-                for shift in range(0, 64, 8):
-                    byte, start = word >> shift & 0xFF, (64 * index + shift) * _EVERY_FIELD
-                    target[unsigned(2 * size)] = _BIT_POSITIONS[byte, 0] + start
-                    target[unsigned(2 * size + 8)] = _BIT_POSITIONS[byte, 1] + start
-                    size += count_set_bits(byte)
+        size = write_positions(bitmap[first : first + _BATCH_WORDS], positions)
         for index in range(size):
-            indices[unsigned(total + index)] = 64 * first + signed(fields[index])
+            indices[unsigned(total + index)] = 64 * first + positions[index]
         total += size
     return total
 
@@ -166,8 +175,10 @@ def compact_bits(source: Words, mask: Words, target: Words, position: int, scrat
     Clears the rest of the word that contains the end.
     """
     pending = target[position >> 6] & make_mask(position & 63)
-    for first in range(0, len(mask), len(scratch)):
-        words, masks = source[first:], mask[first : first + len(scratch)]
+    for first in range(0, len(mask), _BATCH_WORDS):
+        words, masks = source[first:], mask[first : first + _BATCH_WORDS]
+        if not count_bitmap_bits(masks):
+            continue
         for index in range(len(masks)):
             scratch[index] = _compact_word(words[index], masks[index])
         for index in range(len(masks)):

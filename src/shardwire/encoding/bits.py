@@ -223,7 +223,9 @@ def find_range(values: Words, step: int) -> tuple[int, int]:
     # Residuals are compared relative to the first value, so that small ones never wrap around.
     trend = origin = first if step else 0
     minimum = maximum = subtract_wrapping(first, origin)
-    for index in range(len(values)):
+    for index in range(0 if step else len(values)):
+        minimum, maximum = min(minimum, values[index]), max(maximum, values[index])
+    for index in range(len(values) if step else 0):
         residual = subtract_wrapping(values[index], trend)
         trend += step
         minimum = min(minimum, residual)

@@ -1,8 +1,8 @@
 """The kernel that verifies blocks and concatenates their selected rows without decoding them.
 
 A group is a run of pieces that become one extent. A block is appended to the first size words of
-output, which is replaced by a longer copy if it is too short. Each stored block is read once, into
-a private copy that is verified and then stays in the cache.
+output, which is replaced by a longer copy if it is too short. Each stored block is read once:
+small ones into verified copies, and large ones through a block_reader.
 """
 
 import math
@@ -10,11 +10,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardwire.encoding.bitmaps import compact_bits, count_bitmap_words, write_set_bits
+from shardwire.encoding.bitmaps import (
+    POSITION_PADDING,
+    compact_bits,
+    count_bitmap_bits,
+    count_bitmap_words,
+)
 from shardwire.encoding.bits import (
     INT64_MAX,
     LINE_WORDS,
-    PADDING_BYTES,
     align_words,
     allocate_words,
     copy_elements,
@@ -26,6 +30,12 @@ from shardwire.encoding.bits import (
     view_bytes,
     view_words,
 )
+from shardwire.encoding.block_reader import (
+    copy_words,
+    count_reader_words,
+    finish_reading,
+    start_reading,
+)
 from shardwire.encoding.dictionaries import merge_dictionaries
 from shardwire.encoding.floats import (
     EXCEPTION_MARKER,
@@ -33,10 +43,10 @@ from shardwire.encoding.floats import (
     choose_float_format,
     unscale_floats,
 )
-from shardwire.encoding.hashing import advance_hash, hash_bytes, start_hash
+from shardwire.encoding.hashing import hash_bytes
 from shardwire.encoding.jit import (
     Bytes,
-    Indices,
+    Positions,
     Words,
     Words2D,
     borrow_array,
@@ -57,15 +67,14 @@ from shardwire.encoding.layout import (
     MAX_LIMB_COUNT,
     MAX_ROW_COUNT,
     NULL_COUNT,
+    PREFIX_OFFSETS,
     PREFIX_TEXT,
     ROW_COUNT,
     SCALED_FLOAT,
     STRING,
-    SUFFIX_OFFSETS,
     SUFFIX_TEXT,
     TEXT_BYTES,
     VALUE_BITS,
-    VALUES,
     count_limbs,
     get_stream,
     write_header,
@@ -76,9 +85,9 @@ from shardwire.encoding.measure import (
     STORED_BYTES,
     measure_selections,
 )
-from shardwire.encoding.nulls import get_validity, locate_values
+from shardwire.encoding.nulls import get_validity
 from shardwire.encoding.numbers import build_number_block, read_exceptions
-from shardwire.encoding.packing import SCRATCH_WORDS, unpack_values
+from shardwire.encoding.packing import SCRATCH_WORDS
 from shardwire.encoding.pieces import (
     copy_selection,
     find_row,
@@ -86,7 +95,15 @@ from shardwire.encoding.pieces import (
     resolve_ranges,
     scale_step,
 )
-from shardwire.encoding.selected_fields import plan_tiles
+from shardwire.encoding.selected_fields import PLAN_ENTRIES, plan_tiles
+from shardwire.encoding.selected_rows import (
+    Shape,
+    copy_suffixes,
+    read_stream_shape,
+    take_bits,
+    take_spans,
+    take_stream,
+)
 from shardwire.encoding.streams import (
     BASE,
     COUNT,
@@ -95,18 +112,8 @@ from shardwire.encoding.streams import (
     WIDTH,
     clear_padding,
     count_stream_words,
-    get_data,
-    take_dense_values,
-    take_values,
 )
-from shardwire.encoding.strings import build_string_block, copy_spans
-from shardwire.encoding.suffixes import (
-    are_spans_ordered,
-    is_safe_head,
-    measure_head,
-    stream_suffixes,
-    take_spans,
-)
+from shardwire.encoding.strings import build_string_block
 from shardwire.encoding.tables import (
     CHECKSUM,
     ENTRY_WORDS,
@@ -120,22 +127,25 @@ from shardwire.encoding.tables import (
     get_block,
     load_block,
 )
+from shardwire.encoding.validation import are_valid_offsets, has_valid_bitmap, has_valid_header
 
 _CACHE_BYTES = 512 << 10
-# Below one selected row in this many, locating each row is faster than compacting bitmaps.
-_MAX_COMPACTED_STRIDE = 10
-# take_spans needs one more word than a tile.
-_SCRATCH_WORDS = SCRATCH_WORDS + LINE_WORDS
+# From this many selected rows in 64, compacting a bitmap is faster than taking each bit.
+_MIN_COMPACTED_BITS = 6
+# A piece's entries in the arrays of bounds.
+_PIECE_WORDS = 5
 _NO_LIMITS = np.empty(0, np.int64)
 
 
 class _Group(NamedTuple):
     first_extent: int
-    # Piece p selects rows[row_bounds[p] : row_bounds[p + 1]] of its extent.
-    rows: Indices
-    # The output of plan_tiles for each piece's rows, at the same positions.
-    plans: Indices
+    row_count: int
+    # Piece p has the group's rows from row_bounds[p], and their bitmap from bitmap_bounds[p].
     row_bounds: Words
+    bitmap_bounds: Words
+    bitmaps: Words
+    # The output of plan_tiles for each piece, at PLAN_ENTRIES times its first row.
+    plans: Positions
     # Zero for several pieces.
     stride: float
 
@@ -150,13 +160,14 @@ class _Column(NamedTuple):
     values: Words
     # The step that each limb, or the suffix offsets, had in the source, scaled to the selection.
     steps: Words
+    # For each piece of a string column, the position of the suffix text in its block.
+    text_starts: Words
 
 
 class _Scratch(NamedTuple):
-    indices: Indices
-    plan: Indices
-    row_bitmap: Words
+    plan: Positions
     value_bitmap: Words
+    spare_bitmap: Words
     words: Words
 
 
@@ -169,67 +180,120 @@ def _get_spans(column: _Column, piece: int) -> tuple[Words, Words]:
 
 
 @subroutine
-def _copy_suffixes(block: Words, column: _Column, piece: int, target: Words) -> None:
-    starts, offsets = _get_spans(column, piece)
-    if offsets[0] < offsets[-1]:
-        copy_spans(
-            get_data(get_stream(block, SUFFIX_TEXT)), starts, offsets, borrow_as(target, np.uint8)
-        )
+def _keep_stream(block: Words, reader: Words, shape: Shape, head: Words, size: int) -> int:
+    """Append a stream to the first size words of head, unless block is private. Return the size."""
+    if shape.stop < 0 or not len(reader):
+        return size
+    head[size + COUNT], head[size + WIDTH] = shape.size, shape.width
+    head[size + BASE], head[size + STEP] = shape.base, shape.step
+    size += STREAM_HEADER_WORDS
+    copy_words(block, reader, shape.start, head[size : size + shape.stop - shape.start])
+    return size + shape.stop - shape.start
+
+
+@expanded_subroutine
+def _select_values(
+    head: Words, rows: Words, validity: Words, row_start: int, scratch: _Scratch
+) -> Words:
+    """Return the bitmap of the values of rows, and write their validity from bit row_start."""
+    is_null = head[NULL_COUNT] == head[ROW_COUNT]
+    source = scratch.spare_bitmap[: len(rows)] if is_null else get_validity(head)[: len(rows)]
+    fill_elements(source[: len(rows) * is_null], 0)
+    end = compact_bits(source, rows, validity, row_start, scratch.words)
+    validity[end >> 6] |= -1 << (end & 63)
+    end = compact_bits(rows, source, scratch.value_bitmap, 0, scratch.words)
+    return scratch.value_bitmap[: count_bitmap_words(end)]
+
+
+@expanded_subroutine
+def _is_safe_dictionary(head: Words, codes: Words) -> bool:
+    offsets = get_stream(head, PREFIX_OFFSETS)
+    low, high = find_range(codes, 0)
+    return bool(
+        (len(codes) == 0 or (low >= 0 and high < offsets[COUNT] - 1))
+        and are_valid_offsets(offsets, get_stream(head, PREFIX_TEXT)[COUNT])
+    )
 
 
 @cached_subroutine
 def _take_piece(
     block: Words,
-    selections: Selections,
+    reader: Words,
+    head: Words,
+    source_row_count: int,
     group: _Group,
     piece: int,
     column: _Column,
     scratch: _Scratch,
-) -> None:
-    """Append a piece's validity and values to column."""
+) -> int:
+    """Append a piece's validity and values to column. Suffix text stays in block.
+
+    head receives the block without its values and suffixes, or is the block if that is private.
+    Returns the size of head, or -1 if the block is corrupt.
+    """
+    header, size = column.header, HEADER_WORDS
+    if len(block) < HEADER_WORDS:
+        return -1
+    copy_words(block, reader, 0, head[: HEADER_WORDS if len(reader) else 0])
+    kind = FLOAT if head[KIND] == SCALED_FLOAT else head[KIND]
+    if piece == 0:
+        write_header(header, kind, head[VALUE_BITS], group.row_count, 0)
+    expected = header[KIND], header[VALUE_BITS], source_row_count
+    if (kind, head[VALUE_BITS], head[ROW_COUNT]) != expected or not has_valid_header(head):
+        return -1
+    shape = read_stream_shape(block, reader, HEADER_WORDS, False)
+    size = _keep_stream(block, reader, shape, head, size)
+    if shape.stop < 0 or (len(reader) and not has_valid_bitmap(head[:size])):
+        return -1
+
     row_start, start = group.row_bounds[piece], column.value_bounds[piece]
-    indices = rows = group.rows[row_start : group.row_bounds[piece + 1]]
-    plan, bitmap, spare = group.plans[row_start:], scratch.row_bitmap[:0], scratch.value_bitmap
-    is_boolean = block[VALUE_BITS] == 1
-    is_dense = len(rows) > 0 and rows[-1] < _MAX_COMPACTED_STRIDE * len(rows)
-    if is_dense & (block[NULL_COUNT] < block[ROW_COUNT]) & (block[NULL_COUNT] + is_boolean > 0):
-        extent = group.first_extent + piece
-        bitmap = copy_selection(selections, extent, rows[0], rows[-1], scratch.row_bitmap)
-    if block[NULL_COUNT] and len(rows):
-        if len(bitmap):
-            validity = get_validity(block)[: len(bitmap)]
-            end = compact_bits(validity, bitmap, column.validity, row_start, scratch.words)
-            column.validity[end >> 6] |= -1 << (end & 63)
-            end = compact_bits(bitmap, validity, spare, 0, scratch.words)
-            bitmap, spare = spare[: count_bitmap_words(end)], scratch.row_bitmap
-            count = write_set_bits(bitmap, scratch.indices, scratch.words)
+    count, plan = group.row_bounds[piece + 1] - row_start, group.plans[PLAN_ENTRIES * row_start :]
+    bitmap = group.bitmaps[group.bitmap_bounds[piece] : group.bitmap_bounds[piece + 1]]
+    value_count = head[ROW_COUNT] - head[NULL_COUNT]
+    if head[NULL_COUNT] and count:
+        bitmap = _select_values(head, bitmap, column.validity, row_start, scratch)
+        count, plan = count_bitmap_bits(bitmap), scratch.plan
+        plan_tiles(bitmap, count, plan)
+    column.value_bounds[piece + 1] = start + count
+    for limb in range(count_limbs(head[VALUE_BITS])):
+        shape = read_stream_shape(block, reader, shape.stop, False)
+        if shape.stop < 0 or shape.size != value_count:
+            return -1
+        values = column.values[limb * (group.row_count + 1) + start :][:count]
+        if (shape.width == 1) & (shape.step == 0) & (count > _MIN_COMPACTED_BITS * len(bitmap)):
+            take_bits(block, reader, shape, bitmap, values, scratch.spare_bitmap, scratch.words)
         else:
-            count = locate_values(
-                block, rows, column.validity, row_start, scratch.indices, scratch.row_bitmap
-            )
-        indices, plan = scratch.indices[:count], scratch.plan
-        plan_tiles(indices, plan)
-    column.value_bounds[piece + 1] = start + len(indices)
-    run_size = len(group.rows) + 1
-    for limb in range(count_limbs(block[VALUE_BITS])):
-        stream, values = get_stream(block, VALUES + limb), column.values[limb * run_size + start :]
-        if is_boolean & (len(bitmap) > 0) & (stream[WIDTH] == 1) & (stream[STEP] == 0):
-            compact_bits(stream[STREAM_HEADER_WORDS:], bitmap, spare, 0, scratch.words)
-            unpack_values(borrow_as(spare, np.uint8), 1, stream[BASE], 0, values[: len(indices)])
-        else:
-            done = take_dense_values(stream, indices, plan, values, scratch.words)
-            take_values(stream, indices[done:], values[done:], scratch.words)
-        column.steps[limb] = scale_step(stream[STEP], group.stride) if group.stride else 0
-    if block[KIND] == STRING:
+            take_stream(block, reader, shape, plan, values, scratch.words)
+        column.steps[limb] = scale_step(shape.step, group.stride) if group.stride else 0
+    if len(reader):
+        fill_elements(head[size : size + count_stream_words(0, 0)], 0)
+        size += count_stream_words(0, 0)
+    # The exceptions, or the dictionary's offsets and text.
+    for index in range(2 if kind == STRING else int(head[KIND] == SCALED_FLOAT)):
+        shape = read_stream_shape(block, reader, shape.stop, index == 1)
+        size = _keep_stream(block, reader, shape, head, size)
+    if kind == STRING:
+        shape = read_stream_shape(block, reader, shape.stop, False)
+        if shape.stop < 0 or shape.size != value_count + 1:
+            return -1
         starts, offsets = _get_spans(column, piece)
-        if offsets[0] | get_stream(block, SUFFIX_TEXT)[COUNT]:
-            take_spans(block, indices, starts, offsets, scratch.words)
+        text_bytes, column.steps[1] = 0, shape.step
+        if offsets[0] | shape.width | shape.step:
+            text_bytes = take_spans(block, reader, shape, plan, starts, offsets, scratch.words)
         else:
             offsets[-1] = 0
+        shape = read_stream_shape(block, reader, shape.stop, True)
+        if shape.stop < 0 or not 0 <= text_bytes <= shape.size:
+            return -1
         if offsets[0] == 0 < offsets[-1]:
             # Earlier pieces have set only their last offset, since most columns have no suffixes.
-            fill_elements(column.values[2 * run_size : 2 * run_size + start], 0)
-        column.steps[1] = get_stream(block, SUFFIX_OFFSETS)[STEP]
+            fill_elements(column.values[2 * (group.row_count + 1) :][:start], 0)
+        column.text_starts[piece] = shape.start if offsets[0] < offsets[-1] else 0
+        # The dictionary is merged before the text is read, and so before it is verified.
+        is_unverified = len(reader) > 0 and offsets[0] < offsets[-1]
+        if is_unverified and not _is_safe_dictionary(head[:size], column.values[start:][:count]):
+            return -1
+    return -1 if shape.stop < 0 else size
 
 
 @cached_subroutine
@@ -242,7 +306,7 @@ def _merge_floats(copies: BlockTable, group: _Group, index: int, column: _Column
             header[KIND], header[EXPONENT] = block[KIND], block[EXPONENT]
         elif bounds[piece] < bounds[piece + 1]:
             is_common &= header[KIND] == block[KIND] and header[EXPONENT] == block[EXPONENT]
-    exceptions, count = column.values[len(group.rows) :], 0
+    exceptions, count = column.values[group.row_count :], 0
     for piece in range(len(bounds) - 1):
         block = get_block(copies, piece, index)
         if block[KIND] != SCALED_FLOAT or (is_common and not get_stream(block, EXCEPTIONS)[COUNT]):
@@ -265,25 +329,17 @@ def _merge_floats(copies: BlockTable, group: _Group, index: int, column: _Column
 
 @cached_subroutine
 def _write_strings(
-    copies: BlockTable,
-    group: _Group,
-    index: int,
-    column: _Column,
-    text: Words,
-    copied_count: int,
-    output: Words,
-    size: int,
+    heads: BlockTable, group: _Group, index: int, column: _Column, output: Words, size: int
 ) -> tuple[Words, int]:
-    """text has the suffixes of the first copied_count pieces: all, or all but the last."""
-    header, bounds, last = column.header, column.value_bounds, len(column.value_bounds) - 2
-    codes, offsets = column.values[: bounds[-1]], column.values[2 * (len(group.rows) + 1) :]
-    copied_bytes, position = offsets[bounds[copied_count]], offsets[len(codes)]
-    offsets = offsets[: len(codes) + 1 if position else 1]
+    """Append a string block, whose suffix text the caller fills."""
+    header, bounds = column.header, column.value_bounds
+    codes, offsets = column.values[: bounds[-1]], column.values[2 * (group.row_count + 1) :]
+    text_bytes = offsets[len(codes)]
     prefix_offsets, prefix_text, header[FLAGS], prefix_bytes = merge_dictionaries(
-        copies, index, bounds, codes
+        heads, index, bounds, codes
     )
-    header[TEXT_BYTES] = prefix_bytes + position
-    grown, end = build_string_block(
+    header[TEXT_BYTES] = prefix_bytes + text_bytes
+    return build_string_block(
         output,
         size,
         header,
@@ -291,15 +347,9 @@ def _write_strings(
         codes,
         prefix_offsets,
         prefix_text,
-        offsets,
+        offsets[: len(codes) + 1 if text_bytes else 1],
         column.steps[1],
     )
-    stream = get_stream(grown[size:], SUFFIX_TEXT)
-    copy_elements(text[: (copied_bytes + 7) >> 3], stream[STREAM_HEADER_WORDS:])
-    if copied_count == last:
-        _copy_suffixes(get_block(copies, last, index), column, last, stream[STREAM_HEADER_WORDS:])
-    clear_padding(stream)
-    return grown, end
 
 
 @subroutine
@@ -328,20 +378,6 @@ def _load_small_blocks(
     return stop_column, -1
 
 
-@subroutine
-def _discard_rows(block: Words) -> int:
-    """Keep only the header and any dictionary or exceptions. Return the new size."""
-    start = stop = size = HEADER_WORDS
-    if block[KIND] == STRING or block[KIND] == SCALED_FLOAT:
-        for stream_index in range((PREFIX_TEXT if block[KIND] == STRING else EXCEPTIONS) + 1):
-            stop += len(get_stream(block, stream_index))
-            start = stop if stream_index == VALUES else start
-        size += (VALUES + 1) * count_stream_words(0, 0)
-        fill_elements(block[HEADER_WORDS:size], 0)
-        copy_elements(block[start:stop], block[size:])
-    return size + stop - start
-
-
 @expanded_subroutine
 def _gather_group(
     table: BlockTable,
@@ -360,114 +396,108 @@ def _gather_group(
     Returns output, the size, and the index of a corrupt block or -1.
     """
     table, buffer, piece_count = borrow_argument(table), borrow_array(buffer), len(ranges)
-    row_count = 0
-    for piece in range(piece_count):
-        row_count += ranges[piece, 1] - ranges[piece, 0]
-    words, buffer = split_words(align_words(buffer), _SCRATCH_WORDS)
-    values, buffer = split_words(buffer, MAX_LIMB_COUNT * (row_count + 1))
+    words, buffer = split_words(align_words(buffer), SCRATCH_WORDS)
     row_bounds, buffer = split_words(buffer, piece_count + 1)
+    bitmap_bounds, buffer = split_words(buffer, piece_count + 1)
     value_bounds, buffer = split_words(buffer, piece_count + 1)
-    row_bounds[0] = value_bounds[0] = 0
-    for piece in range(piece_count):
-        row_bounds[piece + 1] = row_bounds[piece] + ranges[piece, 1] - ranges[piece, 0]
-    header, buffer = split_words(buffer, HEADER_WORDS)
-    steps, buffer = split_words(buffer, MAX_LIMB_COUNT)
-    index_words, buffer = split_words(buffer, 2 * row_count)
-    validity, buffer = split_words(buffer, count_bitmap_words(row_count + 1))
-    row_bitmap, value_bitmap = split_words(buffer, len(buffer) // 2)
-    indices, plans = split_words(borrow_as(index_words, np.int32), 2 * row_count)
+    reader_bounds, buffer = split_words(buffer, piece_count + 1)
+    text_starts, buffer = split_words(buffer, piece_count)
+    row_bounds[0] = bitmap_bounds[0] = value_bounds[0] = reader_bounds[0] = 0
     for piece in range(piece_count):
         extent, start, stop = first_extent + piece, ranges[piece, 0], ranges[piece, 1]
+        row_bounds[piece + 1] = row_bounds[piece] + stop - start
+        bitmap_bounds[piece + 1] = bitmap_bounds[piece]
         if start < stop:
             first, last = (
                 find_row(selections, extent, start),
                 find_row(selections, extent, stop - 1),
             )
-            bitmap = copy_selection(selections, extent, first, last, row_bitmap)
-            rows = indices[row_bounds[piece] : row_bounds[piece + 1]]
-            write_set_bits(bitmap, rows, words)
-            plan_tiles(rows, plans[row_bounds[piece] :])
+            bitmap = copy_selection(selections, extent, first, last, buffer[bitmap_bounds[piece] :])
+            bitmap_bounds[piece + 1] += len(bitmap)
+    row_count = row_bounds[-1]
+    bitmaps, buffer = split_words(buffer, bitmap_bounds[-1])
+    values, buffer = split_words(align_words(buffer), MAX_LIMB_COUNT * (row_count + 1))
+    header, buffer = split_words(buffer, HEADER_WORDS)
+    steps, buffer = split_words(buffer, MAX_LIMB_COUNT)
+    plan_words, buffer = split_words(buffer, (2 * PLAN_ENTRIES * row_count + POSITION_PADDING) // 4)
+    validity, buffer = split_words(buffer, count_bitmap_words(row_count + 1))
+    value_bitmap, spare_bitmap = split_words(buffer, len(buffer) // 2)
+    plans = borrow_as(plan_words, np.int16)
+    for piece in range(piece_count):
+        plan_tiles(
+            bitmaps[bitmap_bounds[piece] : bitmap_bounds[piece + 1]],
+            row_bounds[piece + 1] - row_bounds[piece],
+            plans[PLAN_ENTRIES * row_bounds[piece] :],
+        )
     stride = measure_stride(selections, first_extent) if piece_count == 1 else 0.0
-    group = _Group(first_extent, indices[:row_count], plans, row_bounds, stride)
-    column = _Column(header, validity, value_bounds, values, steps)
-    scratch = _Scratch(indices[row_count:], plans[row_count:], row_bitmap, value_bitmap, words)
+    group = _Group(first_extent, row_count, row_bounds, bitmap_bounds, bitmaps, plans, stride)
+    column = _Column(header, validity, value_bounds, values, steps, text_starts)
+    scratch = _Scratch(plans[PLAN_ENTRIES * row_count :], value_bitmap, spare_bitmap, words)
 
-    text = allocate_words(max_size - size if max_size < INT64_MAX else 0)
-    copy_words = allocate_words(_CACHE_BYTES >> 3 if verifies else 0)
+    head_words, reader_words = allocate_words(_CACHE_BYTES >> 3 if verifies else 0), values[:0]
     locations = table.entries[first_extent : first_extent + piece_count].copy()[::1]
-    copies = BlockTable(view_bytes(copy_words) if verifies else table.memory, locations)
+    heads = BlockTable(view_bytes(head_words) if verifies else table.memory, locations)
     loaded_count = 0 if verifies else len(entries)
     for index in range(len(entries)):
         if index == loaded_count:
-            loaded_count, corrupt_index = _load_small_blocks(table, group, index, copies)
+            loaded_count, corrupt_index = _load_small_blocks(table, group, index, heads)
             if corrupt_index >= 0:
                 return output, size, corrupt_index
-        is_large, copied_size, copied_count = index == loaded_count, 0, 0
+        is_large, head_size = index == loaded_count, 0
         loaded_count += is_large
+        for piece in range(piece_count):
+            word_count = count_reader_words(count_block_words(table, first_extent + piece, index))
+            reader_bounds[piece + 1] = reader_bounds[piece] + word_count * is_large
+        reader_words = reserve_words(reader_words, 0, reader_bounds[-1] + LINE_WORDS)
+        readers = align_words(borrow_array(reader_words))
         values[2 * (row_count + 1)] = 0
         fill_elements(validity, -1)
         fill_elements(steps, 0)
+        fill_elements(text_starts, 0)
         for piece in range(piece_count):
-            extent, head_size, state = first_extent + piece, 0, values[:0]
-            stored, corrupt_index = get_block(table, extent, index), extent * len(entries) + index
+            extent, reader = first_extent + piece, readers[reader_bounds[piece] :][:0]
+            block = head = get_block(heads, piece, index)
             if is_large:
-                head_size = measure_head(stored)
-                word_count = head_size or count_block_words(table, extent, index)
-                copy_words = reserve_words(copy_words, copied_size, word_count + PADDING_BYTES // 8)
-                copies, copy = (
-                    BlockTable(view_bytes(copy_words), locations),
-                    copy_words[copied_size:],
-                )
-                locations[piece, index, OFFSET] = 8 * copied_size
-                locations[piece, index, SIZE] = 8 * word_count
-                if head_size:
-                    state = start_hash()
-                    advance_hash(state, stored[:head_size], copy)
-                    if not is_safe_head(copy[:head_size], selections.row_counts[extent]):
-                        return output, size, corrupt_index
-                elif not load_block(table, extent, index, copy):
-                    return output, size, corrupt_index
-            block = get_block(copies, piece, index)
-            if len(block) < HEADER_WORDS:
-                return output, size, corrupt_index
-            kind = FLOAT if block[KIND] == SCALED_FLOAT else block[KIND]
-            if piece == 0:
-                write_header(header, kind, block[VALUE_BITS], row_count, 0)
-            if (kind, block[VALUE_BITS], block[ROW_COUNT]) != (
-                header[KIND],
-                header[VALUE_BITS],
-                selections.row_counts[extent],
-            ):
-                return output, size, corrupt_index
-            _take_piece(block, selections, group, piece, column, scratch)
-            if head_size or (kind == STRING and piece < piece_count - 1):
-                # The block's text will be gone when its position in output is known.
-                starts, offsets = _get_spans(column, piece)
-                if head_size and not are_spans_ordered(starts, offsets, 8 * len(stored)):
-                    return output, size, corrupt_index
-                added_words = (offsets[-1] - offsets[0] + 7 + PADDING_BYTES) >> 3
-                text, copied_count = (
-                    reserve_words(text, (offsets[0] + 7) >> 3, added_words),
-                    piece + 1,
-                )
-                if not head_size:
-                    _copy_suffixes(block, column, piece, text)
-                elif (
-                    stream_suffixes(stored, block, state, starts, offsets, text)
-                    != table.entries[extent, index, CHECKSUM]
-                ):
-                    return output, size, corrupt_index
-            if is_large and piece < piece_count - 1:
-                copied_size += _discard_rows(block)
+                block = get_block(table, extent, index)
+                reader = readers[reader_bounds[piece] : reader_bounds[piece + 1]]
+                start_reading(reader)
+                # Only the pages that the head fills are touched.
+                head_words = reserve_words(head_words, head_size, len(block))
+                heads = BlockTable(view_bytes(head_words), locations)
+                head = borrow_array(head_words)[head_size:]
+            source_row_count = selections.row_counts[extent]
+            added = _take_piece(
+                block, reader, head, source_row_count, group, piece, column, scratch
+            )
+            checksum = table.entries[extent, index, CHECKSUM]
+            if added < 0 or not (text_starts[piece] or finish_reading(block, reader, checksum)):
+                return output, size, extent * len(entries) + index
+            if is_large:
+                locations[piece, index, OFFSET] = 8 * head_size
+                locations[piece, index, SIZE] = 8 * added
+                head_size += added
         header[NULL_COUNT], start = row_count - value_bounds[-1], size
         if header[KIND] == STRING:
-            output, size = _write_strings(
-                copies, group, index, column, text, copied_count, output, size
-            )
+            output, size = _write_strings(heads, group, index, column, output, size)
+            text = get_stream(borrow_array(output)[start:], SUFFIX_TEXT)
+            for piece in range(piece_count):
+                if not text_starts[piece]:
+                    continue
+                extent = first_extent + piece
+                block = (
+                    get_block(table, extent, index) if is_large else get_block(heads, piece, index)
+                )
+                reader = readers[reader_bounds[piece] : reader_bounds[piece + 1]]
+                starts, offsets = _get_spans(column, piece)
+                target = text[STREAM_HEADER_WORDS:]
+                copy_suffixes(block, reader, text_starts[piece], starts, offsets, target)
+                if not finish_reading(block, reader, table.entries[extent, index, CHECKSUM]):
+                    return output, size, extent * len(entries) + index
+            clear_padding(text)
         else:
             exceptions = values[:0]
             if header[KIND] == FLOAT:
-                exceptions = _merge_floats(copies, group, index, column)
+                exceptions = _merge_floats(heads, group, index, column)
             output, size = build_number_block(
                 output, size, header, validity, values, row_count + 1, steps, exceptions
             )
@@ -550,10 +580,11 @@ def _gather_pieces(
         if is_single and verifies and row_count == selections.row_counts[first]:
             output, end, corrupt_index = _copy_extent(table, first, output, size, entries)
         else:
-            fixed_words = (
-                _SCRATCH_WORDS + LINE_WORDS + HEADER_WORDS + 2 * (stop - first + bitmap_words)
-            )
-            buffer = reserve_words(buffer, 0, fixed_words + (MAX_LIMB_COUNT + 3) * (row_count + 3))
+            word_count = SCRATCH_WORDS + 2 * LINE_WORDS + HEADER_WORDS + 2 * bitmap_words
+            word_count += (MAX_LIMB_COUNT + 1 + PLAN_ENTRIES // 2) * (row_count + 3)
+            for piece in range(first, stop):
+                word_count += count_bitmap_words(selections.row_counts[piece]) + _PIECE_WORDS
+            buffer = reserve_words(buffer, 0, word_count)
             output, end, corrupt_index = _gather_group(
                 table,
                 selections,

@@ -50,6 +50,7 @@ _DELAY = 2
 # A state has the accumulators, a ring of each round's sums of products and of words, and then the
 # number of rounds so far.
 _ROUND_COUNT = _LANE_COUNT + 4 * _DELAY * _LANE_COUNT
+STATE_WORDS = _ROUND_COUNT + 1
 
 
 @subroutine
@@ -181,11 +182,16 @@ def _add_pair(state: Words, lane: int, even: int, even_key: int, odd: int, odd_k
 
 
 @subroutine
-def start_hash() -> Words:
-    state = allocate_words(_ROUND_COUNT + 1)
+def reset_hash(state: Words) -> None:
     for lane in range(_LANE_COUNT):
         state[lane] = _INITIAL_STATE[lane]
     state[_ROUND_COUNT] = 0
+
+
+@subroutine
+def start_hash() -> Words:
+    state = allocate_words(STATE_WORDS)
+    reset_hash(state)
     return state
 
 

@@ -36,6 +36,7 @@ from shardwire.host_limits import count_cores
 Bytes = npt.NDArray[np.uint8]
 Words = npt.NDArray[np.int64]
 Indices = npt.NDArray[np.int32]
+Positions = npt.NDArray[np.int16]
 Words2D = Annotated[Words, 2]
 # Not contiguous. In a kernel, the slice [::1] gives a new array this type.
 Words3D = Annotated[Words, 3]
@@ -57,7 +58,7 @@ _NUMBA_TYPES = {
     Words2D: numba.int64[:, :],
     Words3D: numba.int64[:, :, :],
     Indices: numba.int32[::1],
-    npt.NDArray[np.int16]: numba.int16[::1],
+    Positions: numba.int16[::1],
     BufferList: numba.types.ListType(_BYTES_TYPE),
     _BufferGroup: numba.types.UniTuple(_BYTES_TYPE, _GROUP_SIZE),
 }

@@ -30,6 +30,7 @@ from shardwire.encoding.bits import (
     get_bit_length,
     get_range_width,
     make_mask,
+    shift_right,
     signed,
     split_words,
     unsigned,
@@ -40,6 +41,7 @@ from shardwire.encoding.jit import (
     Words2D,
     borrow_array,
     expanded_subroutine,
+    inline_subroutine,
     kernel,
     subroutine,
 )
@@ -67,7 +69,14 @@ from shardwire.encoding.layout import (
     get_stream,
 )
 from shardwire.encoding.nulls import get_validity
-from shardwire.encoding.packing import SCRATCH_WORDS, TILE_SIZE
+from shardwire.encoding.packing import (
+    LANE_COUNT,
+    SCRATCH_WORDS,
+    TILE_SIZE,
+    count_interleaved,
+    repeat_half,
+    unpack_pairs,
+)
 from shardwire.encoding.pieces import (
     copy_selection,
     find_row,
@@ -82,6 +91,7 @@ from shardwire.encoding.streams import (
     WIDTH,
     count_stream_words,
     read_bounds,
+    read_shape,
     read_stream,
     take_values,
 )
@@ -109,6 +119,8 @@ _MIN_TABLE_SAVING_BITS = 2.0
 _NARROW_TABLE_SAVING = 5.0
 _MAX_NARROW_TABLE_SAVING = 0.06
 _MIN_SAMPLE_SIZE = 256
+# The sum of 33 such fields fits in 31 bits.
+_MAX_SUMMED_WIDTH = 25
 _PREFETCHED_BLOCK_COUNT = 32
 _FIRST_VALUE_WORD = HEADER_WORDS + count_stream_words(0, 0) + STREAM_HEADER_WORDS
 # A stream's header, its largest padding, its last partial word and the last of its offsets.
@@ -222,6 +234,23 @@ def _bound_numbers(
     return _bound_stream(count, width) + exception_words, exception_words
 
 
+@inline_subroutine
+def _sum_differences(pairs: Words, index: int, word: int) -> int:
+    """Return the sum of field[i + 1] - field[i] over the bits i of a tile's index-th word."""
+    # Only the fields at which a run of selected rows starts or ends do not cancel.
+    edges, sums, lane = word ^ word << 1, 0, 0
+    while lane < LANE_COUNT:
+        is_edge = shift_right(edges, lane) & repeat_half(1)
+        is_start = shift_right(word & edges, lane) & repeat_half(1)
+        pair = pairs[unsigned(LANE_COUNT * index + lane)]
+        # Each half subtracts its field as the complement, which the result corrects.
+        pair ^= (is_start << _MAX_SUMMED_WIDTH) - is_start
+        sums += pair & (is_edge << _MAX_SUMMED_WIDTH) - is_edge
+        lane += 1
+    total: int = (sums >> 32) + (sums + (pairs[LANE_COUNT * (index + 1)] & word >> 63) & 2**32 - 1)
+    return total - count_set_bits(word & edges) * make_mask(_MAX_SUMMED_WIDTH)
+
+
 @expanded_subroutine
 def _measure_suffixes(
     block: Words, bitmap: Words, count: int, scratch: _Scratch
@@ -231,17 +260,27 @@ def _measure_suffixes(
     step, offsets = stream[STEP], scratch.values
     if len(bitmap) == 0 or stream[WIDTH] == 0:
         return text_bytes * count // max(stream[COUNT] - 1, 1), stream[WIDTH]
+    offset_count, width = read_shape(stream)
+    paired_count = count_interleaved(offset_count, width) if width <= _MAX_SUMMED_WIDTH else 0
     total = rank = low = high = 0
     for start in range(0, 64 * len(bitmap), TILE_SIZE):
         words = bitmap[start >> 6 : (start + TILE_SIZE) >> 6]
         if not count_bitmap_bits(words):
             continue
-        read_bounds(stream, start, offsets)
+        is_paired = start + TILE_SIZE < paired_count
+        if is_paired:
+            tile = stream[STREAM_HEADER_WORDS + (start * width >> 6) :]
+            unpack_pairs(tile, width, offsets)
+            offsets[TILE_SIZE // 2] = tile[LANE_COUNT * width] & make_mask(width)
+        else:
+            read_bounds(stream, start, offsets)
         for index in range(len(words)):
             word = words[index]
             if word:
                 before, trend = total, step * rank
-                for bit in range(64):
+                if is_paired:
+                    total += step * count_set_bits(word) + _sum_differences(offsets, index, word)
+                for bit in range(0 if is_paired else 64):
                     slot = 64 * index + bit
                     length = offsets[unsigned(slot + 1)] - offsets[unsigned(slot)]
                     total += length if word & 1 << bit else 0

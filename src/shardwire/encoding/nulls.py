@@ -3,14 +3,12 @@
 from shardwire.encoding.bits import (
     allocate_words,
     copy_elements,
-    count_set_bits,
     fill_elements,
-    make_mask,
     reserve_words,
     unsigned,
     view_bytes,
 )
-from shardwire.encoding.jit import Indices, Words, expanded_subroutine, subroutine
+from shardwire.encoding.jit import Words, subroutine
 from shardwire.encoding.layout import HEADER_WORDS, NULL_COUNT, ROW_COUNT, VALIDITY, get_stream
 from shardwire.encoding.packing import pack_values
 from shardwire.encoding.streams import STREAM_HEADER_WORDS, clear_padding, create_stream
@@ -69,31 +67,3 @@ def start_block(output: Words, size: int, header: Words, bitmap: Words) -> tuple
     copy_elements(bitmap[: (row_count * width + 63) >> 6], stream[STREAM_HEADER_WORDS:])
     clear_padding(stream)
     return output, size + HEADER_WORDS + len(stream)
-
-
-@expanded_subroutine
-def locate_values(
-    block: Words,
-    rows: Indices,
-    validity: Words,
-    position: int,
-    value_indices: Indices,
-    ranks: Words,
-) -> int:
-    """Write the value index of each valid row, and return their count. block must have nulls.
-
-    Clears bit position + i of validity if rows[i] is null. ranks is scratch of a bitmap's size.
-    """
-    bitmap, has_values = get_validity(block), block[NULL_COUNT] < block[ROW_COUNT]
-    rank = count = 0
-    for index in range((rows[-1] >> 6) + 1 if has_values else 0):
-        ranks[index] = rank
-        rank += count_set_bits(bitmap[index])
-    for slot in range(len(rows)):
-        word_index, bit = unsigned(rows[slot] >> 6), rows[slot] & 63
-        word = bitmap[word_index] if has_values else 0
-        value_indices[unsigned(count)] = ranks[word_index] + count_set_bits(word & make_mask(bit))
-        is_valid = (word >> bit) & 1
-        validity[unsigned(position + slot >> 6)] ^= (is_valid ^ 1) << (position + slot & 63)
-        count += is_valid
-    return count

@@ -29,8 +29,10 @@ from shardwire.encoding.jit import (
 LANE_BITS = 5
 LANE_COUNT = 1 << LANE_BITS
 TILE_SIZE = 64 * LANE_COUNT
+# The words of a tile's bitmap.
+TILE_WORDS = TILE_SIZE // 64
 # The size of the scratch argument of any subroutine.
-SCRATCH_WORDS = TILE_SIZE
+SCRATCH_WORDS = TILE_SIZE + TILE_SIZE // 4
 
 
 @subroutine
@@ -135,6 +137,28 @@ def _unpack_tiles(
                 values[unsigned(start + row * LANE_COUNT + lane)] = value + step * row * LANE_COUNT
                 row += 1
             trend += step
+            lane += 1
+
+
+@subroutine
+def repeat_half(field: int) -> int:
+    return field << 32 | field
+
+
+@subroutine
+def unpack_pairs(words: Words, width: int, pairs: Words) -> None:
+    """Unpack an interleaved tile to 32-bit fields: 64 * i + lane and the 32nd after it in a word.
+
+    That word is pairs[32 * i + lane]. width is below 32.
+    """
+    mask = make_mask(width)
+    for start in range(0, TILE_SIZE // 2, LANE_COUNT):
+        position, lane = 2 * width * (start >> LANE_BITS), 0
+        first, last = get_lane_start(position), get_lane_start(position + 2 * width - 1)
+        while lane < LANE_COUNT:
+            low, high = words[unsigned(first + lane)], words[unsigned(last + lane)]
+            fields = join_words(low, high, position & 63)
+            pairs[unsigned(start + lane)] = fields & mask | fields << (32 - width) & mask << 32
             lane += 1
 
 

@@ -1,4 +1,4 @@
-"""Unpacks the fields at strictly increasing indices. packing.py describes their layout.
+"""Unpacks the fields of a tile at strictly increasing positions. packing.py describes the layout.
 
 Plain Numba has no vector compress instruction, so a scalar loop copies each selected field. All
 arithmetic is in the loops before and after it, which vectorize.
@@ -8,23 +8,33 @@ from typing import Any
 
 import numpy as np
 
-from shardwire.encoding.bits import borrow_unaligned, make_mask, shift_right, signed, unsigned
-from shardwire.encoding.jit import Bytes, Indices, Words, borrow_as, expanded_subroutine, subroutine
+from shardwire.encoding.bitmaps import write_positions
+from shardwire.encoding.bits import borrow_unaligned, make_mask, signed, unsigned
+from shardwire.encoding.jit import (
+    Positions,
+    Words,
+    borrow_as,
+    cached_subroutine,
+    expanded_subroutine,
+    subroutine,
+)
 from shardwire.encoding.packing import (
     LANE_BITS,
     LANE_COUNT,
     TILE_SIZE,
+    TILE_WORDS,
     count_interleaved,
     get_lane_start,
     join_words,
+    unpack_pairs,
     unpack_values,
 )
 
-_BATCH_SIZE = 512
-# Masks that change no value let LLVM use 32-bit vector elements.
-_MAX_LANE_LENGTH = 2**20 - 1
-# Unpacking whole tiles is faster than single fields if at least one in this many is selected.
-_MAX_DENSE_STRIDE = 8
+# A plan of n fields has the index and the field count of each tile that has any. From entry 2 * n,
+# it has their positions among a tile's pairs, and from 3 * n their positions in the tile.
+PLAN_ENTRIES = 4
+# From this many selected fields, unpacking the whole tile is faster: to pairs, and to words.
+_MIN_PAIRED_COUNT, _MIN_UNPACKED_COUNT = TILE_SIZE // 8, TILE_SIZE // 4
 
 
 @subroutine
@@ -37,158 +47,98 @@ def count_below(indices: Any, limit: int) -> int:
     return count
 
 
-@subroutine
-def _copy_fields(fields: Any, positions: Any, base: int, values: Words) -> None:
-    for slot in range(len(positions)):
-        values[slot] = signed(fields[positions[slot]]) + base
-
-
-@subroutine
-def _add_steps(indices: Indices, step: int, values: Words) -> None:
-    for slot in range(len(indices) if step else 0):
-        values[slot] += step * indices[slot]
-
-
-@subroutine
-def plan_tiles(indices: Indices, plan: Indices) -> None:
-    """Fill plan, as long as indices, for unpack_dense. All streams with these indices share it.
-
-    Its first half has each field's 16-bit position in an unpacked tile, and its second half the
-    number of indices in each tile that has any. The first number is 0 if they are too sparse.
-    """
-    positions = borrow_as(plan, np.uint16)
-    tile_count = done = 0
-    while done < len(indices):
-        if tile_count * TILE_SIZE >= _MAX_DENSE_STRIDE * len(indices) - TILE_SIZE // 2:
-            positions[len(indices)] = 0
-            return
-        limit = (indices[done] & -TILE_SIZE) + TILE_SIZE
-        count = count_below(indices[done : done + TILE_SIZE], limit)
-        positions[len(indices) + tile_count] = count
-        tile_count += 1
-        done += count
-    for slot in range(len(indices)):
-        index = indices[slot] & (TILE_SIZE - 1)
-        lane, half = index & (LANE_COUNT - 1), index >> LANE_BITS & 1
-        positions[slot] = index & -2 * LANE_COUNT | lane << 1 | half
-
-
-@expanded_subroutine
-def _unpack_pairs(words: Words, width: int, pairs: Words) -> None:
-    """Unpack a tile to 32-bit fields, with two successive fields of a lane in each word."""
-    mask = make_mask(width)
-    for start in range(0, TILE_SIZE // 2, LANE_COUNT):
-        position, lane = 2 * width * (start >> LANE_BITS), 0
-        first, last = get_lane_start(position), get_lane_start(position + 2 * width - 1)
-        while lane < LANE_COUNT:
-            low, high = words[unsigned(first + lane)], words[unsigned(last + lane)]
-            fields = join_words(low, high, position & 63)
-            pairs[unsigned(start + lane)] = fields & mask | fields << (32 - width) & mask << 32
-            lane += 1
-
-
-@expanded_subroutine
-def unpack_dense(
-    data: Bytes,
-    count: int,
-    width: int,
-    base: int,
-    step: int,
-    indices: Indices,
-    plan: Indices,
-    values: Words,
-    scratch: Words,
-) -> int:
-    """Like unpack_selected, for the first indices only. Return their number."""
-    positions, stop = borrow_as(plan, np.uint16), count_interleaved(count, width)
-    tile_index = done = 0
-    while done < len(indices) and indices[done] < stop and width < 32:
-        start, size = indices[done] & -TILE_SIZE, signed(positions[len(indices) + tile_index])
-        tile, target = data[start * width >> 3 :], values[done : done + size]
-        if size == 0:
-            break
-        if size == TILE_SIZE:
-            unpack_values(tile, width, base + step * start, step, target)
-        else:
-            _unpack_pairs(borrow_as(tile, np.int64), width, scratch)
-            _copy_fields(borrow_as(scratch, np.uint32), positions[done : done + size], base, target)
-            _add_steps(indices[done : done + size], step, target)
-        tile_index += 1
+@cached_subroutine
+def plan_tiles(bitmap: Words, count: int, plan: Positions) -> None:
+    """Fill plan and its POSITION_PADDING for the count set bits. Many streams can share it."""
+    done = entry = 0
+    for first in range(0, len(bitmap), TILE_WORDS):
+        paired, positions = plan[2 * count + done :], plan[3 * count + done :]
+        size = write_positions(bitmap[first : first + TILE_WORDS], positions)
+        if size:
+            plan[entry], plan[entry + 1] = first // TILE_WORDS, size
+            entry += 2
+        for slot in range(size if size >= _MIN_PAIRED_COUNT else 0):
+            position = positions[slot] & (TILE_SIZE - 1)
+            lane, half = position & (LANE_COUNT - 1), position >> LANE_BITS & 1
+            paired[slot] = position & -2 * LANE_COUNT | lane << 1 | half
         done += size
-    return done
+
+
+@subroutine
+def _copy_fields(fields: Any, positions: Positions, base: int, values: Words) -> None:
+    for slot in range(len(positions)):
+        values[slot] = signed(fields[unsigned(positions[slot])]) + base
 
 
 @expanded_subroutine
 def _unpack_sparse(
-    words: Words, width: int, base: int, indices: Indices, values: Words, scratch: Words
+    words: Words, width: int, base: int, positions: Positions, values: Words, scratch: Words
 ) -> None:
-    """Unpack up to _BATCH_SIZE interleaved fields, none of which starts in a lane's last word."""
-    addresses, pairs = borrow_as(scratch, np.uint32), scratch[_BATCH_SIZE:]
+    """Unpack single interleaved fields. Reads one word of each lane past the tile."""
+    addresses, pairs = borrow_as(scratch, np.uint16), scratch[_MIN_UNPACKED_COUNT:]
     following, mask = words[LANE_COUNT:], make_mask(width)
-    for slot in range(len(indices)):
-        position = ((indices[slot] >> LANE_BITS) & _MAX_LANE_LENGTH) * (width & 63)
-        addresses[slot] = get_lane_start(position) | indices[slot] & (LANE_COUNT - 1)
-    for slot in range(len(indices)):
+    # Masks that change no value let LLVM use narrow vector elements.
+    for slot in range(len(positions)):
+        position = (positions[slot] >> LANE_BITS & 63) * (width & 63)
+        addresses[slot] = get_lane_start(position) | positions[slot] & (LANE_COUNT - 1)
+    for slot in range(len(positions)):
         low, high = words[addresses[slot]], following[addresses[slot]]
         pairs[unsigned(2 * slot)], pairs[unsigned(2 * slot + 1)] = low, high
-    for slot in range(len(indices)):
-        shift = ((indices[slot] >> LANE_BITS) & 63) * (width & 63) & 63
+    for slot in range(len(positions)):
+        shift = (positions[slot] >> LANE_BITS & 63) * (width & 63) & 63
         field = join_words(pairs[unsigned(2 * slot)], pairs[unsigned(2 * slot + 1)], shift)
         values[slot] = (field & mask) + base
 
 
 @expanded_subroutine
-def _unpack_plain(data: Bytes, width: int, base: int, indices: Indices, values: Words) -> None:
-    source, mask, positions = (
-        borrow_unaligned(data),
-        make_mask(width),
-        borrow_as(indices, np.uint32),
-    )
+def _unpack_plain(words: Words, width: int, base: int, positions: Positions, values: Words) -> None:
+    source, mask = borrow_unaligned(words), make_mask(width)
     if width == 64:
-        _copy_fields(borrow_as(data, np.int64), positions, base, values)
+        _copy_fields(words, positions, base, values)
     elif width == 32:
-        _copy_fields(borrow_as(data, np.uint32), positions, base, values)
+        _copy_fields(borrow_as(words, np.uint32), positions, base, values)
     elif width & 7:
-        for slot in range(len(indices)):
-            values[slot] = source[unsigned(indices[slot] * width >> 3)]
-        for slot in range(len(indices)):
-            values[slot] = (values[slot] >> ((indices[slot] & 7) * (width & 7) & 7) & mask) + base
+        for slot in range(len(positions)):
+            values[slot] = source[unsigned(positions[slot] * width >> 3)]
+        for slot in range(len(positions)):
+            values[slot] = (values[slot] >> ((positions[slot] & 7) * (width & 7) & 7) & mask) + base
     else:
-        for slot in range(len(indices)):
-            values[slot] = (source[unsigned(indices[slot] * (width >> 3))] & mask) + base
+        for slot in range(len(positions)):
+            values[slot] = (source[unsigned(positions[slot] * (width >> 3))] & mask) + base
 
 
-@expanded_subroutine
-def unpack_selected(
-    data: Bytes,
+@cached_subroutine
+def take_fields(
+    words: Words,
     count: int,
     width: int,
     base: int,
     step: int,
-    indices: Indices,
+    positions: Positions,
+    paired: Positions,
     values: Words,
     scratch: Words,
 ) -> None:
-    """Unpack the values at indices, out of count packed values."""
+    """Unpack the values at positions of the tile of count fields at the start of words.
+
+    paired is from a plan, or empty. scratch has TILE_SIZE words.
+    """
     if width == 0:
-        for slot in range(len(indices)):
-            values[slot] = base + step * indices[slot]
+        for slot in range(len(positions)):
+            values[slot] = base + step * positions[slot]
         return
-    words, stop = borrow_as(data, np.int64), count_interleaved(count, width)
-    split = sparse_count = count_below(indices, stop)
-    while sparse_count and indices[sparse_count - 1] >= stop - 64 // width * LANE_COUNT:
-        # The field is in its lane's last word, so there is no following word to read.
-        sparse_count -= 1
-        index = indices[sparse_count]
-        position = (index >> LANE_BITS) * width
-        word = words[unsigned(get_lane_start(position) + (index & (LANE_COUNT - 1)))]
-        field = shift_right(word, position & 63) & make_mask(width)
-        values[sparse_count] = field + base + step * index
-    for done in range(0, sparse_count, _BATCH_SIZE):
-        batch = indices[done : min(done + _BATCH_SIZE, sparse_count)]
-        _unpack_sparse(words, width, base, batch, values[done:], scratch)
-        _add_steps(batch, step, values[done:])
-    for done in range(split, len(indices), _BATCH_SIZE):
-        batch = indices[done : done + _BATCH_SIZE]
-        _unpack_plain(data, width, base, batch, values[done:])
-        _add_steps(batch, step, values[done:])
+    if len(positions) == count:
+        unpack_values(borrow_as(words, np.uint8), width, base, step, values[:count])
+        return
+    if not count_interleaved(count, width):
+        _unpack_plain(words, width, base, positions, values)
+    elif width < 32 and len(paired) >= _MIN_PAIRED_COUNT:
+        unpack_pairs(words, width, scratch)
+        _copy_fields(borrow_as(scratch, np.uint32), paired, base, values)
+    elif len(positions) < _MIN_UNPACKED_COUNT and len(words) >= LANE_COUNT * (width + 1):
+        _unpack_sparse(words, width, base, positions, values, scratch)
+    else:
+        unpack_values(borrow_as(words, np.uint8), width, 0, 0, scratch[:TILE_SIZE])
+        _copy_fields(scratch, positions, base, values)
+    for slot in range(len(positions) if step else 0):
+        values[slot] += step * (positions[slot] & (TILE_SIZE - 1))

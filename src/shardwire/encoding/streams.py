@@ -27,7 +27,7 @@ from shardwire.encoding.jit import (
     subroutine,
 )
 from shardwire.encoding.packing import TILE_SIZE, pack_values, unpack_values
-from shardwire.encoding.selected_fields import unpack_dense, unpack_selected
+from shardwire.encoding.selected_fields import count_below, take_fields
 
 COUNT, WIDTH, BASE, STEP = range(4)
 STREAM_HEADER_WORDS = 4
@@ -155,19 +155,25 @@ def read_tile_start(stream: Words, start: int) -> int:
 def take_values(stream: Words, indices: Indices, values: Words, scratch: Words) -> None:
     """Set values[i] to the stream's value at indices[i]. indices are sorted."""
     count, width = read_shape(stream)
-    if len(indices) and indices[-1] < count:
-        base, step = stream[BASE], stream[STEP]
-        unpack_selected(_borrow_data(stream), count, width, base, step, indices, values, scratch)
-
-
-@cached_subroutine
-def take_dense_values(
-    stream: Words, indices: Indices, plan: Indices, values: Words, scratch: Words
-) -> int:
-    """Like take_values with a plan from plan_tiles, for the first indices. Return their number."""
-    count, width = read_shape(stream)
-    data, base, step = _borrow_data(stream), stream[BASE], stream[STEP]
-    return unpack_dense(data, count, width, base, step, indices, plan, values, scratch)
+    positions, done = borrow_as(scratch[TILE_SIZE:], np.int16), 0
+    while done < len(indices) and indices[-1] < count:
+        first, step = indices[done] & -TILE_SIZE, stream[STEP]
+        batch = indices[done : done + TILE_SIZE]
+        size = count_below(batch, first + TILE_SIZE)
+        for slot in range(size):
+            positions[slot] = batch[slot] - first
+        take_fields(
+            stream[STREAM_HEADER_WORDS + (first * width >> 6) :],
+            min(count - first, TILE_SIZE),
+            width,
+            stream[BASE] + step * first,
+            step,
+            positions[:size],
+            positions[:0],
+            values[done:],
+            scratch,
+        )
+        done += size
 
 
 @subroutine

@@ -25,6 +25,7 @@ from shardwire.encoding.jit import (
     Words,
     cached_subroutine,
     expanded_subroutine,
+    inline_subroutine,
     kernel,
     short_kernel,
     subroutine,
@@ -83,20 +84,34 @@ def accumulate_lengths(lengths: Words) -> Words:
 
 
 @subroutine
+def are_spans_long(byte_count: int, span_count: int) -> bool:
+    return byte_count >= _MAX_SHORT_SPAN_BYTES * span_count
+
+
+@inline_subroutine
+def copy_string(
+    source: Words, start: int, target: Words, position: int, length: int, are_long: bool
+) -> None:
+    """Like copy_span, among spans for which are_spans_long has returned are_long."""
+    copy_step(source, start, target, position)
+    done = PADDING_BYTES
+    if are_long:
+        # A second step that copies nothing is faster than a mispredicted branch on the length.
+        skipped = min(length, PADDING_BYTES)
+        copy_step(source, start + skipped, target, position + skipped)
+        done += PADDING_BYTES
+    if length > done:
+        copy_span(source, start + done, target, position + done, length - done)
+
+
+@subroutine
 def copy_spans(text: Bytes, starts: Words, offsets: Words, output: Bytes) -> None:
     """Copy the span at starts[i] of text to [offsets[i], offsets[i + 1]) of output."""
-    source, target = borrow_unaligned(text), borrow_unaligned(output)
-    stops = offsets[1:]
-    if offsets[len(starts)] - offsets[0] < _MAX_SHORT_SPAN_BYTES * len(starts):
-        for index in range(len(starts)):
-            copy_span(source, starts[index], target, offsets[index], stops[index] - offsets[index])
-        return
+    source, target, stops = borrow_unaligned(text), borrow_unaligned(output), offsets[1:]
+    are_long = are_spans_long(offsets[len(starts)] - offsets[0], len(starts))
     for index in range(len(starts)):
-        start, position, length = starts[index], offsets[index], stops[index] - offsets[index]
-        # A second step that copies nothing is faster than a mispredicted branch on the length.
-        copy_step(source, start, target, position)
-        skipped = min(length, PADDING_BYTES)
-        copy_span(source, start + skipped, target, position + skipped, length - skipped)
+        length = stops[index] - offsets[index]
+        copy_string(source, starts[index], target, offsets[index], length, are_long)
 
 
 @subroutine

@@ -5,16 +5,15 @@ Every test narrows a bitmap of candidates in place. Bits past the last row or va
 
 from shardwire.encoding.bitmaps import count_bitmap_bits
 from shardwire.encoding.bits import (
+    add_wrapping,
     shift_right,
     signed,
     unsigned,
 )
 from shardwire.encoding.jit import Words, subroutine
 from shardwire.encoding.layout import VALUES, get_stream
-from shardwire.encoding.packing import TILE_SIZE
+from shardwire.encoding.packing import LANE_COUNT, TILE_SIZE, TILE_WORDS, repeat_half
 from shardwire.encoding.streams import COUNT, read_tiles
-
-TILE_WORDS = TILE_SIZE // 64
 
 
 @subroutine
@@ -33,6 +32,21 @@ def keep_bounded_values(tile: Words, bounds: Words, bitmap: Words) -> None:
             for bit in range(64):
                 word |= signed(unsigned(tile[unsigned(64 * index + bit)]) - low <= span) << bit
             position += 2
+        bitmap[index] &= word
+
+
+@subroutine
+def keep_bounded_pairs(pairs: Words, low: int, high: int, bitmap: Words) -> None:
+    """Like keep_bounded_values for a tile from unpack_pairs, and 0 <= low <= high < 2**31."""
+    # Adding these sets the top bit of each half that is at least low, and that is above high.
+    to_low, to_high = repeat_half(2**31 - low), repeat_half(2**31 - 1 - high)
+    for index in range(len(bitmap)):
+        word = lane = 0
+        while lane < LANE_COUNT:
+            pair = pairs[unsigned(LANE_COUNT * index + lane)]
+            tops = add_wrapping(pair, to_low) & ~add_wrapping(pair, to_high)
+            word |= (shift_right(tops, 31) & repeat_half(1)) << lane
+            lane += 1
         bitmap[index] &= word
 
 

@@ -11,8 +11,15 @@ from shardwire.encoding.bits import (
     INT64_MIN,
     allocate_words,
     make_mask,
+    signed,
+    subtract_wrapping,
+    unsigned,
 )
-from shardwire.encoding.filtering.bitmaps import get_tile_bitmap, keep_bounded_values
+from shardwire.encoding.filtering.bitmaps import (
+    get_tile_bitmap,
+    keep_bounded_pairs,
+    keep_bounded_values,
+)
 from shardwire.encoding.floats import unscale_floats
 from shardwire.encoding.jit import Words, cached_subroutine, subroutine
 from shardwire.encoding.layout import (
@@ -35,7 +42,7 @@ from shardwire.encoding.layout import (
     get_stream,
 )
 from shardwire.encoding.numbers import read_exceptions
-from shardwire.encoding.packing import TILE_SIZE
+from shardwire.encoding.packing import TILE_SIZE, count_interleaved, unpack_pairs
 from shardwire.encoding.streams import BASE, COUNT, STEP, STREAM_HEADER_WORDS, WIDTH, read_tiles
 
 _MAX_SCALED_MAGNITUDE = 1 << 53
@@ -108,6 +115,15 @@ def _saturate_limbs(block: Words, start: int, tile: Words) -> None:
         tile[index] = ordinals[index]
 
 
+@subroutine
+def _clip_interval(low: int, high: int, base: int, max_field: int) -> tuple[int, int]:
+    """Return the fields of the values in a wrapping interval, or (1, 0) unless they form one."""
+    first, last = unsigned(subtract_wrapping(low, base)), unsigned(subtract_wrapping(high, base))
+    if (first > last) != (first > unsigned(max_field)):
+        return 1, 0
+    return 0 if first > last else signed(first), signed(min(last, unsigned(max_field)))
+
+
 @cached_subroutine
 def keep_values_in_ranges(block: Words, ranges: Words, bitmap: Words, tile: Words) -> None:
     minimum, maximum = _get_bounds(block)
@@ -156,9 +172,19 @@ def keep_values_in_ranges(block: Words, ranges: Words, bitmap: Words, tile: Word
         for index in range(len(bitmap)):
             bitmap[index] &= fields[index] & if_set | ~fields[index] & if_clear
         return
+    # One interval of narrow fields is tested on two fields at a time.
+    width, paired_count, low, high = stream[WIDTH], 0, 0, 0
+    is_stored = kind == block[KIND] and (value_bits <= 64 or block[FLAGS] & HAS_RANGE)
+    if count == 2 and is_stored and width < 32 and stream[STEP] == 0:
+        low, high = _clip_interval(bounds[0], bounds[1], stream[BASE], make_mask(width))
+        paired_count = count_interleaved(stream[COUNT], width) if low <= high else 0
     for start in range(0, stream[COUNT], TILE_SIZE):
         words = get_tile_bitmap(bitmap, start)
         if not count_bitmap_bits(words):
+            continue
+        if start < paired_count:
+            unpack_pairs(stream[STREAM_HEADER_WORDS + (start * width >> 6) :], width, tile)
+            keep_bounded_pairs(tile, low, high, words)
             continue
         values = read_tiles(stream, start, tile)
         if kind != block[KIND]:
