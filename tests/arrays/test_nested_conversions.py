@@ -256,8 +256,10 @@ def test_pandas_reads_nested_polars_categories(client):
     assert list(client.read("t").read_pandas()["categories"][2]) == ["b", "a"]
 
 
-@pytest.mark.xfail(reason="NT2: Arrow has no such builder", raises=shardwire.InvalidRequestError)
-def test_case_selects_lists_of_uuids(client):
+def test_case_and_coalesce_select_lists_of_uuids(client):
     client.write("t", {"id": [0, 1], "x": [[UUID(int=1)], [UUID(int=2)]]})
     result = client.query("SELECT CASE WHEN id = 0 THEN x END AS x FROM t")
     assert result["x"].to_pylist() == [[UUID(int=1)], None]
+    client.write("u", {"x": [None, [UUID(int=2)], None], "y": [[UUID(int=1)], [], None]})
+    result = client.query("SELECT coalesce(x, y) AS x FROM u")
+    assert result["x"].to_pylist() == [[UUID(int=1)], [UUID(int=2)], None]

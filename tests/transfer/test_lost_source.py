@@ -176,7 +176,9 @@ def test_refresh_keeps_reused_rows_and_those_that_arrive_again():
         pull.transfer.wait(replicated=True)
         pull.suspend_replication()
         boundary = pull.source_shards[0].stop
-        pull.mother.update("events", {"x": "0"}, where=f"id IN ({boundary - 1}, {boundary})")
+        # Too many rows for patches, which would give them all their copies before the commit.
+        where = f"id BETWEEN {boundary - 20_000} AND {boundary + 20_000}"
+        pull.mother.update("events", {"x": "0"}, where=where)
         pull.transfer = pull.lab.refresh("events", stall_timeout=STALL_TIMEOUT)
         assert pull.transfer.wait().reused_row_count
         expected = pull.mother.read("events").read_all()

@@ -210,6 +210,9 @@ def test_refresh_moves_only_what_changed(clusters, where):
         "events", {"event_id": np.arange(7, 600_000, 600), "site": ["x"] * 1000}, on="event_id"
     )
     refresh_and_check(0.05)
+    expected = clusters.lab.read("slice").read_all()
+    clusters.get_node("lab", 1).kill(wipe=True)
+    assert_array_equal(clusters.lab, "slice", expected)
 
 
 def test_rows_that_were_changed_while_a_holder_was_down_stay_reusable(clusters):

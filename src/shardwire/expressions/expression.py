@@ -50,7 +50,8 @@ class Expression:
 def build_constant(value: pa.Scalar) -> Expression:
     def repeat_value(rows: Rows) -> pa.Array:
         check_string_size(rows.row_count, value)
-        return pa.repeat(value, rows.row_count)
+        # Arrow cannot repeat a list of UUIDs zero times.
+        return pa.repeat(value, rows.row_count) if rows.row_count else pa.nulls(0, value.type)
 
     if not pa.types.is_boolean(value.type):
         return Expression(value.type, repeat_value, value)

@@ -78,11 +78,19 @@ def build_case(conditions: Sequence[Expression], results: Sequence[Expression]) 
     return build_choice(results, evaluate)
 
 
+def _fill_nulls(values: pa.Array, others: pa.Array) -> pa.Array:
+    if not pa.types.is_nested(values.type):
+        return pc.coalesce(values, others)
+    # Arrow's coalesce fails on nested UUIDs.
+    indices = np.arange(len(values)) + len(values) * np.asarray(values.is_null())
+    return pa.concat_arrays([values, others]).take(indices)
+
+
 def build_coalesce(*operands: Expression) -> Expression:
     values = unify_operands(operands)
 
     def evaluate(rows: Rows) -> pa.Array:
         # Arrow changes a negative decimal scale to zero.
-        return reduce(pc.coalesce, (each.evaluate(rows) for each in values)).cast(values[0].type)
+        return reduce(_fill_nulls, (each.evaluate(rows) for each in values)).cast(values[0].type)
 
     return build_choice(values, evaluate)
