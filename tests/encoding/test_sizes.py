@@ -105,3 +105,12 @@ def test_gather_merges_and_prunes_dictionaries():
     indices = np.array([0, 1, 3], np.int32)
     [block] = encoding.gather_blocks([([first], indices), ([second], indices)])
     assert encoding.decode_dictionary(block, pa.string()).dictionary.to_pylist() == ["a", "b", "d"]
+
+
+def test_size_of_floats_grows_steadily_with_their_exceptions():
+    """PS1: a quarter of `x * 1.8 + 32` are exceptions, and its pieces differed by half."""
+    generator, row_count = np.random.default_rng(0), 20_000
+    decimals, others = generator.integers(0, 100_000, row_count) / 100, generator.random(row_count)
+    for share in np.arange(0.2, 0.4, 0.02):
+        values = np.where(generator.random(row_count) < share, others, decimals)
+        assert 8 * len(encoding.encode_column(pa.array(values))) / row_count < 18 + 64 * share

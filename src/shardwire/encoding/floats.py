@@ -37,6 +37,7 @@ MAX_EXPONENT = 14
 EXCEPTION_MARKER = 1 << 60
 _POWERS_OF_TEN = np.array([float(10**exponent) for exponent in range(MAX_EXPONENT + 1)])
 _SAMPLE_SIZE = 64
+_MIN_SAVED_BITS = 8
 
 
 @subroutine
@@ -100,11 +101,22 @@ def rebase_exceptions(scaled: Words) -> int:
     return base
 
 
+@subroutine
+def _count_scaled_bits(scaled: Words, exception_count: int, value_bits: int) -> int:
+    """Return the size of a result of scale_floats."""
+    minimum, maximum = INT64_MAX, INT64_MIN
+    for index in range(len(scaled)):
+        minimum = min(minimum, scaled[index])
+        maximum = max(maximum, scaled[index] if scaled[index] < EXCEPTION_MARKER else INT64_MIN)
+    width = get_range_width(minimum, maximum + exception_count) if minimum <= maximum else 64
+    return len(scaled) * width + exception_count * value_bits
+
+
 @expanded_subroutine
 def _choose_exponent(floats: Words, value_bits: int) -> int:
     """Return the exponent that makes a sample of floats smallest, or -1 if none helps."""
     sample = take_sample(floats, _SAMPLE_SIZE)
-    best_exponent, best_bits = -1, len(sample) * (value_bits - 8)
+    best_exponent, best_bits = -1, len(sample) * (value_bits - _MIN_SAVED_BITS)
     for exponent in range(MAX_EXPONENT + 1):
         scaled, exceptions = scale_floats(sample, exponent, value_bits)
         rebase_exceptions(scaled)
@@ -123,7 +135,10 @@ def choose_float_format(header: Words, floats: Words) -> tuple[Words, Words]:
     exponent = _choose_exponent(floats, header[VALUE_BITS])
     if exponent >= 0:
         scaled, exceptions = scale_floats(floats, exponent, header[VALUE_BITS])
-        if 4 * len(exceptions) <= len(floats):
+        # A limit on the exceptions alone would let similar blocks differ in size by half.
+        if 4 * len(exceptions) <= len(floats) or _count_scaled_bits(
+            scaled, len(exceptions), header[VALUE_BITS]
+        ) < len(floats) * (header[VALUE_BITS] - _MIN_SAVED_BITS):
             header[KIND], header[EXPONENT] = SCALED_FLOAT, exponent
             return scaled, exceptions
     header[KIND], header[EXPONENT] = FLOAT, 0
