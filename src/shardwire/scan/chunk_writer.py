@@ -223,6 +223,8 @@ def _load_rows(request: ChunkRequest, lease: ExtentLease, resources: ExitStack) 
     bounds = np.array([(rows.start, rows.stop) for rows in request.ranges], np.int64)
     pieces = lease.project_pieces(selections, bounds)
     blocks = _gather_rows(*pieces, request, resources, lease.has_computed_columns)
+    if lease.has_computed_columns:
+        blocks = blocks._replace(content=replace(blocks.content, is_computed=True))
     if not request.run_starts:
         return blocks
     # Lineage counts only the live rows.
@@ -255,7 +257,6 @@ def _gather_rows(
     # The count added a page to each piece. A merged extent has at least two, and needs one.
     sizes[:, STORED_BYTES] -= PAGE_BYTES // 2
     if is_computed:
-        # The count bounded computed values by their width. A merge must not use up that slack.
         computed_bytes = table.entries[..., SIZE].sum(axis=1) + PAGE_BYTES // 2
         sizes[:, STORED_BYTES] = np.minimum(sizes[:, STORED_BYTES], computed_bytes)
     if (is_cut := sizes[:, SELECTED_ROWS] != row_counts).any():

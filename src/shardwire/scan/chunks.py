@@ -125,6 +125,8 @@ class ChunkContent(Struct, frozen=True, array_like=True):
     discarded_indices: tuple[int, ...] = ()
     exclusions: tuple[bytes, ...] = ()
     spans: tuple[ChunkSpan, ...] = ()
+    # Whether the count bounded values by their width. A merge must not use up that slack.
+    is_computed: bool = False
 
 
 class StreamHeader(Struct, frozen=True, kw_only=True):

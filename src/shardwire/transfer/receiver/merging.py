@@ -102,6 +102,8 @@ class ChunkRun:
             sizes = chunk.table.entries[..., SIZE].sum(axis=1)
             # A merged extent has at least two of these, and needs one page.
             spare_bytes = reserved_bytes - sizes.sum() - len(sizes) * PAGE_BYTES // 2
+            if chunk.header.content.is_computed:
+                spare_bytes = min(spare_bytes, len(sizes) * PAGE_BYTES // 2)
             max_sizes.append(sizes + max(spare_bytes, 0) // len(sizes))
         merged = merge_chunks(chunks, target, bulk, np.concatenate(max_sizes))
         return merged, list(chain.from_iterable(spans))
