@@ -104,3 +104,45 @@ def test_rows_without_a_holder_are_named(platform):
     for _ in range(2):
         with pytest.raises(shardwire.DataUnavailableError, match=r"rows \[300000, 400000\)"):
             client.query("SELECT count(*) FROM numbers")
+
+
+HOT_ROW_COUNT = 4_000_000
+
+
+@pytest.fixture
+def hot_platform():
+    """Node 0 owns all rows, and each of the others has some of their copies."""
+    with shardwire.LocalPlatform(
+        {"lab": 4}, core_count=1, preload=["tests.query.logged_scans"]
+    ) as platform:
+        table = pa.table({"id": np.arange(HOT_ROW_COUNT)})
+        platform.connect("lab").write_shards("numbers", [table, *[table[:0]] * 3])
+        yield platform
+
+
+def check_hot_query(client):
+    rows = client.query("SELECT id FROM numbers WHERE id % 997 = 0 ORDER BY id % 2")
+    assert rows["id"].to_pylist() == sorted(range(0, HOT_ROW_COUNT, 997), key=lambda id: id % 2)
+
+
+def test_only_a_long_scan_of_one_shard_goes_to_the_other_holders(hot_platform):
+    client = hot_platform.connect("lab")
+
+    assert client.query("SELECT id FROM numbers WHERE id = 7")["id"].to_pylist() == [7]
+    assert [counts["query_share"] for counts in count_requests(hot_platform)] == [0] * 4
+    check_hot_query(client)
+    assert [counts["query_share"] for counts in count_requests(hot_platform)] == [1] * 4
+
+
+@pytest.mark.parametrize("node_id", [0, 2])
+@pytest.mark.parametrize("fault", ["pause", "restart_empty"])
+def test_long_scan_of_one_shard_survives_a_holder(hot_platform, fault, node_id):
+    client = hot_platform.connect("lab", addresses=hot_platform.get_addresses("lab")[3:])
+    node = hot_platform.get_node("lab", node_id)
+    if fault == "pause":
+        node.pause()
+    else:
+        node.kill(wipe=True)
+        node.start()
+
+    check_hot_query(client)

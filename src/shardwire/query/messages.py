@@ -225,6 +225,8 @@ class QueryJob(Struct, frozen=True):
 class QueryShardRequest(Struct, frozen=True):
     job: QueryJob
     assignment: ShardAssignment
+    # The leader may then decline a long scan, which the coordinator divides into shares.
+    may_decline: bool = False
 
 
 class ShardReference(Struct, frozen=True, array_like=True, gc=False):
@@ -241,6 +243,8 @@ class NodeShare(Struct, frozen=True):
     shards: list[ShardReference]
     excluded_nodes: tuple[int, ...]
     nodes: tuple[int, ...]
+    # Each extent's holders then count from the last one.
+    is_reversed: bool = False
 
 
 class QueryShareRequest(Struct, frozen=True):
@@ -254,6 +258,7 @@ class QueryShardResponse(Struct, frozen=True):
     state: ResultReference | None
     # All rows of a NodeShare, whether they match or not.
     share_row_count: int = 0
+    is_declined: bool = False
     core_seconds: float = 0.0
 
 

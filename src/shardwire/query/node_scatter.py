@@ -3,10 +3,11 @@
 An extent belongs to the first of its holders that is not excluded. If that node fails, its share is
 divided among the extents' next holders. A share is therefore named by a sequence of nodes, and
 needs no list of extents. The shares' row counts add up to the total only if no extent was left out.
+If few nodes own the shards, the holders count from the last one, because those are spread wider.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -20,7 +21,7 @@ from shardwire.manifest.holdings import load_holdings
 from shardwire.manifest.pages import NO_HOLDER, Page
 from shardwire.manifest.table import Manifest
 from shardwire.model import Shard
-from shardwire.query.messages import NodeShare, QueryShardResponse, ShardReference
+from shardwire.query.messages import NodeShare, QueryShardResponse, ShardAssignment, ShardReference
 from shardwire.query.scatter import Scatter
 from shardwire.scan.dispatcher import Indices
 
@@ -44,7 +45,8 @@ def load_share(context: WorkerContext, share: NodeShare) -> ShareExtents:
         pages += holdings.extents.pages
         first_rows.append(holdings.first_rows + each.start_row)
     manifest = Manifest(pages)
-    indices = select_share(manifest.holders, share.excluded_nodes, share.nodes)
+    ordered_holders = manifest.holders[:, ::-1] if share.is_reversed else manifest.holders
+    indices = select_share(ordered_holders, share.excluded_nodes, share.nodes)
     return ShareExtents(manifest, np.concatenate(first_rows) - manifest.row_offsets[:-1], indices)
 
 
@@ -59,10 +61,16 @@ def select_share(
     return np.flatnonzero(is_selected)
 
 
+def has_few_owners(shards: Collection[Shard]) -> bool:
+    holders = {node for shard in shards for node in shard.extent_holders}
+    return 2 * len({shard.node for shard in shards}) < len(holders)
+
+
 class NodeScatter:
     def __init__(
         self,
         scatter: Scatter,
+        assignments: Collection[ShardAssignment],
         call_node: Callable[[int, NodeShare], Awaitable[QueryShardResponse]],
         accept_response: Callable[[int, QueryShardResponse], Awaitable[None]],
     ) -> None:
@@ -73,7 +81,6 @@ class NodeScatter:
             accept_response,
         )
         self._references: dict[int, list[ShardReference]] = {}
-        assignments = scatter.assignments.values()
         for assignment in assignments:
             shard = assignment.shard
             reference = ShardReference(
@@ -85,6 +92,7 @@ class NodeScatter:
             )
             for node in shard.extent_holders:
                 self._references.setdefault(node, []).append(reference)
+        self._is_reversed = has_few_owners([each.shard for each in assignments])
         self._row_count = sum(each.shard.row_count for each in assignments)
         self._copy_count = min(each.shard.copy_count for each in assignments)
         suspects = sorted(filter(self._peers.is_suspect, self._references))
@@ -107,7 +115,7 @@ class NodeScatter:
 
     async def _scan_share(self, nodes: tuple[int, ...]) -> int:
         node = nodes[-1]
-        share = NodeShare(self._references[node], self._excluded_nodes, nodes)
+        share = NodeShare(self._references[node], self._excluded_nodes, nodes, self._is_reversed)
         call = asyncio.ensure_future(self._call_node(node, share))
         try:
             while (

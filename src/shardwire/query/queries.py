@@ -6,8 +6,9 @@ return a coroutine for the data server's event loop.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from functools import partial
+from itertools import compress
 from typing import TypeVar
 
 import numpy as np
@@ -25,7 +26,7 @@ from shardwire.manifest.table import Manifest
 from shardwire.query import messages
 from shardwire.query.fetch import fetch_table
 from shardwire.query.messages import QueryJob, ResultReference, ShardAssignment
-from shardwire.query.node_scatter import NodeScatter, load_share
+from shardwire.query.node_scatter import NodeScatter, has_few_owners, load_share
 from shardwire.query.plan import compile_query
 from shardwire.query.results import QueryMemory, ResultStore, StateAccumulator
 from shardwire.query.scatter import Scatter
@@ -48,6 +49,10 @@ _BATCH_TTL_SECONDS = 30.0
 _MAX_LOOP_BYTES = 32 << 10
 # A LIMIT without ORDER BY scans one extent, and then this many times more in each round.
 _LIMIT_GROWTH = 8
+
+
+class _ShareUnavailableError(Exception):
+    """Leaders then try every holder of each extent, and name the missing rows."""
 
 
 class QueryService:
@@ -75,7 +80,7 @@ class QueryService:
         query = _Query(self, request.job)
         manifest = load_manifest(self.context, request.assignment.shard)
         indices = select_extents(manifest, query.plan.filter)
-        return query.lead_scan(manifest, indices, request.assignment.start_row, call.caller)
+        return query.lead_shard(manifest, indices, request, call.caller)
 
     def query_share(
         self, request: messages.QueryShareRequest, call: DataCall
@@ -114,17 +119,9 @@ class _Query:
 
     async def coordinate_shards(self, scatter: Scatter, reader: Caller) -> ResultReference:
         async with scatter.limit_time(self._job.timeout):
-            # A leader prunes its shard before it calls other holders, so few shards need few calls.
-            if (
-                self.plan.prefix_row_count is None
-                and len(scatter.assignments) > MAX_SHARDS_PER_NODE
-            ):
-                try:
-                    return await self._compute_result(self._call_nodes, scatter, reader)
-                except OverloadedError:
-                    raise
-                except DataUnavailableError:
-                    pass  # Leaders try every holder of each extent, and name the missing rows.
+            if self.plan.prefix_row_count is None:
+                with suppress(_ShareUnavailableError):
+                    return await self._compute_result(self._call_holders, scatter, reader)
             return await self._compute_result(self._call_leaders, scatter, reader)
 
     async def _compute_result(
@@ -148,7 +145,27 @@ class _Query:
             )
         return replace(result, core_seconds=max([self._get_scan().core_seconds, *core_seconds]))
 
-    async def _call_nodes(self, scatter: Scatter, accept_response: _AcceptResponse) -> None:
+    async def _call_holders(self, scatter: Scatter, accept_response: _AcceptResponse) -> None:
+        """A leader prunes its shard, so a short scan of few shards needs few calls.
+
+        It declines a long one, because one event loop would merge the states of every caller.
+        """
+
+        async def is_declined(assignment: ShardAssignment) -> bool:
+            may_decline = has_few_owners([assignment.shard])
+            request = messages.QueryShardRequest(self._job, assignment, may_decline)
+            call = scatter.call_leader(assignment, messages.QUERY_SHARD, request, accept_response)
+            return (await call).is_declined
+
+        assignments = list(scatter.assignments.values())
+        if len(assignments) <= MAX_SHARDS_PER_NODE:
+            assignments = list(compress(assignments, await run_all(map(is_declined, assignments))))
+        if assignments:
+            await self._call_nodes(scatter, assignments, accept_response)
+
+    async def _call_nodes(
+        self, scatter: Scatter, assignments: list[ShardAssignment], accept_response: _AcceptResponse
+    ) -> None:
         def call_node(
             node: int, share: messages.NodeShare
         ) -> Awaitable[messages.QueryShardResponse]:
@@ -159,7 +176,12 @@ class _Query:
             await accept_response(response)
             scatter.finish_call(node)
 
-        await NodeScatter(scatter, call_node, accept_share).run()
+        try:
+            await NodeScatter(scatter, assignments, call_node, accept_share).run()
+        except OverloadedError:
+            raise
+        except DataUnavailableError as error:
+            raise _ShareUnavailableError from error
 
     async def _call_leaders(self, scatter: Scatter, accept_response: _AcceptResponse) -> None:
         async def scan_shard(assignment: ShardAssignment) -> int:
@@ -174,6 +196,17 @@ class _Query:
             await run_all(map(scan_shard, assignments))
         elif assignments:
             await _scan_prefix(scan_shard, assignments, row_count)
+
+    async def lead_shard(
+        self,
+        manifest: Manifest,
+        indices: Indices,
+        request: messages.QueryShardRequest,
+        reader: Caller,
+    ) -> messages.QueryShardResponse:
+        if request.may_decline and self._get_scan().needs_other_holders(manifest, indices):
+            return messages.QueryShardResponse(0, None, is_declined=True)
+        return await self.lead_scan(manifest, indices, request.assignment.start_row, reader)
 
     async def lead_scan(
         self,
@@ -195,7 +228,7 @@ class _Query:
                 indices, size = indices[size:], size * _LIMIT_GROWTH
             state = await self._publish_state(states, reader, self._job.timeout)
             return messages.QueryShardResponse(
-                states.row_count, state, share_row_count, scan.core_seconds
+                states.row_count, state, share_row_count, core_seconds=scan.core_seconds
             )
 
     async def serve_batch(

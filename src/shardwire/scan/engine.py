@@ -23,7 +23,13 @@ from shardwire.errors import DataUnavailableError, OverloadedError
 from shardwire.expressions import Filter
 from shardwire.manifest.table import Manifest
 from shardwire.rpc.async_client import AsyncClient
-from shardwire.scan.dispatcher import BatchResult, Dispatcher, ExtentsUnavailableError, Indices
+from shardwire.scan.dispatcher import (
+    POLL_SECONDS,
+    BatchResult,
+    Dispatcher,
+    ExtentsUnavailableError,
+    Indices,
+)
 from shardwire.scan.messages import BatchReport, ExtentBatch
 from shardwire.scan.scheduler import Job
 from shardwire.threads import get_thread_cpu_seconds
@@ -120,6 +126,11 @@ class Scan:
     def estimate_seconds(self, costs: Indices) -> float:
         return float(self.seconds_per_row * costs.sum() / min(len(costs), self._thread_count))
 
+    def needs_other_holders(self, manifest: Manifest, indices: Indices) -> bool:
+        """Return whether these extents would keep this node busy until it offers batches."""
+        costs = _compute_costs(manifest, indices)
+        return bool(len(costs)) and self.estimate_seconds(costs) > POLL_SECONDS
+
     def is_admitted(self) -> bool:
         self.job.require_active()
         if not self._is_long():
@@ -198,6 +209,10 @@ def _compute_cost(extents: ExtentBatch) -> int:
     return sum(extents.row_counts) + _EXTENT_OVERHEAD_ROWS * len(extents.ids)
 
 
+def _compute_costs(manifest: Manifest, indices: Indices) -> Indices:
+    return manifest.row_counts[indices] + manifest.deleted_counts[indices] + _EXTENT_OVERHEAD_ROWS
+
+
 def build_batch(
     manifest: Manifest, indices: Indices, start_row: int | Indices, is_offer: bool = False
 ) -> ExtentBatch:
@@ -230,12 +245,11 @@ class ShardScan:
         self._indices = indices
         self._start_row = start_row
         self._run_batch = run_batch
-        row_counts = manifest.row_counts[indices] + manifest.deleted_counts[indices]
         self._dispatcher = Dispatcher(
             scan,
             scan.engine.context.config.node,
             manifest.holders[indices],
-            row_counts + _EXTENT_OVERHEAD_ROWS,
+            _compute_costs(manifest, indices),
             lambda: scan.engine.peers.list_suspects().union(suspects),
             skips_lost,
         )
