@@ -204,7 +204,11 @@ class _Query:
         request: messages.QueryShardRequest,
         reader: Caller,
     ) -> messages.QueryShardResponse:
-        if request.may_decline and self._get_scan().needs_other_holders(manifest, indices):
+        if (
+            request.may_decline
+            and len(indices) >= len(request.assignment.shard.extent_holders)
+            and self._get_scan().needs_other_holders(manifest, indices)
+        ):
             return messages.QueryShardResponse(0, None, is_declined=True)
         return await self.lead_scan(manifest, indices, request.assignment.start_row, reader)
 

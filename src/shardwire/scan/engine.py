@@ -128,8 +128,7 @@ class Scan:
 
     def needs_other_holders(self, manifest: Manifest, indices: Indices) -> bool:
         """Return whether these extents would keep this node busy until it offers batches."""
-        costs = _compute_costs(manifest, indices)
-        return bool(len(costs)) and self.estimate_seconds(costs) > POLL_SECONDS
+        return self.estimate_seconds(_compute_costs(manifest, indices)) > POLL_SECONDS
 
     def is_admitted(self) -> bool:
         self.job.require_active()
