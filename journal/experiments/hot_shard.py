@@ -1,4 +1,4 @@
-"""Aggregates one node's shard, and prints each query's CPU time on the busiest worker and in all."""
+"""Aggregates one shard, and prints the CPU time of a query on the busiest worker and on all."""
 
 import sys
 import time
