@@ -23,23 +23,24 @@ def print_spans(path, start_time, stop_time, roles):
             print(f"{start_ms:6.1f} {stop_ms:6.1f} {stop_ms - start_ms:5.1f} {role:10} {label}")
 
 
-def write_source(client, directory, gigabytes):
-    dataset = define_dataset("events", gigabytes, 1, 1)
+def write_source(client, directory, gigabytes, shard_count=1):
+    dataset = define_dataset("events", gigabytes, shard_count, 1)
     if not directory.exists():
         directory.mkdir(parents=True)
         with create_process_pool() as pool:
             write_dataset(pool, directory, dataset)
-    client.write("source", map_shard(directory, 0))
+    client.write_shards("source", [map_shard(directory, index) for index in range(shard_count)])
     return dataset
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("slices", nargs="+", help="a scattered percentage, or rows for 100 rows")
+    parser.add_argument("slices", nargs="+", help="a scattered percentage, range, or rows")
     parser.add_argument("--gigabytes", type=float, default=2)
     parser.add_argument("--data-root", type=Path, default=Path("/dev/shm/pull-timeline"))
     parser.add_argument("--cores", type=int, default=2, help="for each cluster")
-    parser.add_argument("--nodes", type=int, default=1, help="in each cluster")
+    parser.add_argument("--nodes", type=int, nargs=2, default=[1, 1])
+    parser.add_argument("--link-mbit", type=float)
     parser.add_argument("--runs", type=int, default=15)
     parser.add_argument("--trace", action="store_true")
     parser.add_argument("--preload", nargs="*", default=[], help="modules for the nodes")
@@ -47,10 +48,11 @@ def main():
     with tempfile.NamedTemporaryFile() as trace_file:
         os.environ["TRACE_PATH"] = trace_file.name
         with shardwire.LocalPlatform(
-            {"mother": arguments.nodes, "lab": arguments.nodes},
+            {"mother": arguments.nodes[0], "lab": arguments.nodes[1]},
             catalog="etcd",
-            core_count=max(1, arguments.cores // arguments.nodes),
-            node_memory_bytes=16 << 30,
+            core_count=max(1, arguments.cores // arguments.nodes[0]),
+            node_memory_bytes=(16 << 30) // arguments.nodes[1],
+            link_mbit=arguments.link_mbit and 10_000,
             preload=["tracing"] * arguments.trace + arguments.preload,
         ) as platform:
             measure_pulls(platform, arguments, Path(trace_file.name))
@@ -58,10 +60,13 @@ def main():
 
 def measure_pulls(platform, arguments, trace_path):
     mother, lab = map(platform.connect, ("mother", "lab"))
-    directory = arguments.data_root / f"events:{arguments.gigabytes:g}"
-    dataset = write_source(mother, directory, arguments.gigabytes)
+    directory = arguments.data_root / f"events:{arguments.gigabytes:g}:{arguments.nodes[0]}"
+    dataset = write_source(mother, directory, arguments.gigabytes, arguments.nodes[0])
     sides = [platform.list_nodes(name) for name in ("mother", "lab")]
-    pin_nodes([list(chain(*(n.all_pids for n in nodes))) for nodes in sides], arguments.cores)
+    if arguments.link_mbit:
+        platform.network.set_link_rate(arguments.link_mbit)
+    else:
+        pin_nodes([list(chain(*(n.all_pids for n in nodes))) for nodes in sides], arguments.cores)
     roles = {
         pid: f"{node.config.cluster[0]}{node.config.node} {role}"
         for node in chain(*sides)
@@ -72,7 +77,8 @@ def measure_pulls(platform, arguments, trace_path):
         for index in range(-4, arguments.runs):
             options = {"rows": range(1000 + index, 1100 + index)}
             if share != "rows":
-                where = format_where(build_predicate(dataset, f"scattered-{share}"))
+                name = share if share == "range" else f"scattered-{share}"
+                where = format_where(build_predicate(dataset, name))
                 options = {"where": f"{where} AND {index} = {index}"}
             start_time = time.monotonic()
             status = lab.pull("mother", "source", name="result", **options).wait(60)

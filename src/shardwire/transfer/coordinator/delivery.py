@@ -92,8 +92,7 @@ def _is_nearly_delivered(attempt: Attempt) -> bool:
     if is_short and reporting_nodes.difference(node for _, node in missing):
         missing = [(s, node) for s, node in missing if attempt.get_status(node).incarnation]
     missing_row_count = sum(
-        stripe.row_count - attempt.get_status(node).get_row_count(stripe)
-        for stripe, node in missing
+        attempt.get_status(node).count_missing_rows(stripe) for stripe, node in missing
     )
     row_count = attempt.record.status.row_count - missing_row_count
     seconds = attempt.now - timers.start_time

@@ -192,6 +192,11 @@ class ReceiverStatus(Struct, frozen=True, array_like=True):
         status = self.stripes.get(stripe.start)
         return status.row_count if status else 0
 
+    def count_missing_rows(self, stripe: Stripe) -> int:
+        """Rows count once they arrive, because a slow link seals few large chunks."""
+        row_count = self.get_row_count(stripe) + self.arriving_row_counts.get(stripe.start, 0)
+        return max(0, stripe.row_count - row_count)
+
     def count_rows(self) -> int:
         return sum([each.row_count for each in self.stripes.values()])
 
