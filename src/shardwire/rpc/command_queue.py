@@ -40,7 +40,7 @@ MAX_SHAPE_COUNT = 32
 _RETAINED_COST_COUNT = 4096
 # The promised latency of a small command, counted from its start in the client.
 _OVERDUE_SECONDS = 2.0
-# A command that runs longer waits for something, or has a low priority. Rule 2 then omits it.
+# Rule 2 omits a command once it could have used this much CPU time: it is long, or blocked.
 _MAX_OVERDUE_TURN_SECONDS = 1.0
 # A command is refused while it has this fraction of its timeout left.
 _RESERVED_TIMEOUT_FRACTION = 0.1
@@ -191,7 +191,8 @@ class CommandQueue:
         now = time.monotonic()
         while self._waiting_flows:
             overdue_time = now - _OVERDUE_SECONDS
-            may_be_overdue = sum(self._overdue_weights.values()) < self._core_share.measure_share()
+            core_share = self._core_share.measure_share()
+            may_be_overdue = sum(self._overdue_weights.values()) < core_share
             flows = (
                 flow
                 for flow in self._waiting_flows
@@ -209,7 +210,8 @@ class CommandQueue:
             self._load += flow.weight
             if turn.start_time <= overdue_time:
                 self._overdue_weights[turn] = flow.weight
-                turn.get_loop().call_later(_MAX_OVERDUE_TURN_SECONDS, self._end_overdue_turn, turn)
+                seconds = _MAX_OVERDUE_TURN_SECONDS / max(core_share, MAX_WEIGHT)
+                turn.get_loop().call_later(seconds, self._end_overdue_turn, turn)
             # Flows with equal shares take turns.
             del self._waiting_flows[flow]
             if waiters:
