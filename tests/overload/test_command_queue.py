@@ -133,6 +133,18 @@ async def test_shapes_beyond_the_limit_share_one_flow_for_each_kind():
     assert count_running(request_turns(queue, 1, kind="append")) == 1
 
 
+@run_in_loop
+async def test_work_that_cannot_wait_delays_only_its_own_flow():
+    """JO31."""
+    queue = create_queue()
+    taken = [queue.take_turn("ann", ("query", "a")) for _ in range(100)]
+    waiting = request_turns(queue, 100)
+    assert (count_running(taken), count_running(waiting)) == (100, 0)
+    assert count_running(request_turns(queue, 1, shape="b")) == 1
+    replace_running(queue, taken)
+    assert count_running(waiting) == LONG_COUNT - 1
+
+
 def request_overdue_turns(queue):
     options = {"count": 2, "age": OVERDUE_SECONDS}
     return [turn for shape in range(20) for turn in request_turns(queue, shape=shape, **options)]

@@ -131,17 +131,16 @@ class CommandQueue:
 
     def request_turn(self, user: str, shape: Shape, start_time: float, deadline: float) -> Turn:
         """The caller must call `release_turn`, whether the command has started or not."""
-        flows = self._flows.setdefault(user, {})
-        if shape not in flows and len(flows) >= MAX_SHAPE_COUNT:
-            shape = shape[:1]
-        if shape not in flows:
-            flows[shape] = _Flow(user, shape, self._compute_weight(user, shape))
-        turn = Turn()
-        turn.flow = flow = flows[shape]
+        turn = self._create_turn(user, shape)
         turn.start_time = start_time
-        flow.waiters.add(turn, start_time, deadline)
-        self._waiting_flows[flow] = None
+        turn.flow.waiters.add(turn, start_time, deadline)
+        self._waiting_flows[turn.flow] = None
         self._start_commands()
+        return turn
+
+    def take_turn(self, user: str, shape: Shape) -> Turn:
+        """Charge the flow for work that must not wait. Its waiting commands then follow that."""
+        self._start_turn(turn := self._create_turn(user, shape))
         return turn
 
     def release_turn(self, turn: Turn) -> None:
@@ -172,6 +171,22 @@ class CommandQueue:
             for turn in flow.waiters.list_stale(time.monotonic()):
                 if turn.process_id == process_id:
                     _refuse_turn(turn, "before it was shed")
+
+    def _create_turn(self, user: str, shape: Shape) -> Turn:
+        flows = self._flows.setdefault(user, {})
+        if shape not in flows and len(flows) >= MAX_SHAPE_COUNT:
+            shape = shape[:1]
+        if shape not in flows:
+            flows[shape] = _Flow(user, shape, self._compute_weight(user, shape))
+        turn = Turn()
+        turn.flow = flows[shape]
+        return turn
+
+    def _start_turn(self, turn: Turn) -> None:
+        turn.is_running = True
+        turn.set_result(None)
+        turn.flow.running_count += 1
+        self._load += turn.flow.weight
 
     def _compute_weight(self, user: str, shape: Shape) -> float:
         """An unknown cost counts as high. A power of two keeps the sum of the weights exact."""
@@ -204,10 +219,7 @@ class CommandQueue:
                 return
             waiters = flow.waiters
             turn = waiters.pop_next(now) if may_be_overdue else waiters.remove(waiters.get_newest())
-            turn.is_running = True
-            turn.set_result(None)
-            flow.running_count += 1
-            self._load += flow.weight
+            self._start_turn(turn)
             if turn.start_time <= overdue_time:
                 self._overdue_weights[turn] = flow.weight
                 seconds = _MAX_OVERDUE_TURN_SECONDS / max(core_share, MAX_WEIGHT)

@@ -62,8 +62,6 @@ class SourceClient:
         self.suspects = Suspects()
         # The position at which the latest new pull entered the source's queue.
         self.queue_length = 0
-        # The duration of the fastest call, which is an upper bound on the round trip.
-        self.min_call_seconds = math.inf
 
     def limit_renewal_interval(self, seconds: float) -> float:
         """The source limits the time to live of a job's pins."""
@@ -188,7 +186,6 @@ class SourceClient:
         self._response_time, self._outage_start_time = time.monotonic(), math.inf
         if not is_relayed:
             self._failure_count = 0
-        self.min_call_seconds = min(self.min_call_seconds, time.monotonic() - start_time)
         return response
 
 

@@ -63,6 +63,13 @@ class Coordinator:
         self._source = source
         self._queue = context.server.queue
         self._budget = get_call_budget(source)
+        request = record.status.request
+        self._shape = (
+            ("pull", source),
+            request.source_array,
+            get_statement_shape(request.where or ""),
+        )
+        self._acceptance: Turn | None = None
         self._turn: Turn | None = None
         self._start_time = time.monotonic()
         # What the latest renewal added to the pin's time to live, if the source confirmed it.
@@ -129,8 +136,8 @@ class Coordinator:
             self._set_timer(math.inf)
             for task in self._tasks:
                 task.cancel()
-            if self._turn is not None:
-                self._queue.release_turn(self._turn)
+            for turn in filter(None, [self._turn, self._acceptance]):
+                self._queue.release_turn(turn)
 
     def _apply_events(self, batch: list[events.Event]) -> None:
         previous = self._state
@@ -157,11 +164,8 @@ class Coordinator:
         """
         record, start_time = self.record, self._start_time
         if self._turn is None and not record.parts and events.COUNT_KEY in self._state.pending:
-            request = record.status.request
-            kind, filter_shape = ("pull", self._source), get_statement_shape(request.where or "")
-            shape = kind, request.source_array, filter_shape
             self._turn = self._queue.request_turn(
-                record.status.owner, shape, start_time, start_time
+                record.status.owner, self._shape, start_time, start_time
             )
             self._turn.add_done_callback(lambda _: self._events.put_nowait(events.TimerExpired()))
         elif self._turn is not None and (
@@ -169,6 +173,13 @@ class Coordinator:
             or any(map(_is_receiver_report, batch))
         ):
             self._queue.release_turn(self._turn)
+        # Callers wait for acceptances, so a burst is accepted before more of its pulls start.
+        if self._acceptance is None and record.status.state == "accepting":
+            self._acceptance = self._queue.take_turn(record.status.owner, self._shape)
+        elif (
+            self._acceptance and self._acceptance.is_running and record.status.state != "accepting"
+        ):
+            self._queue.release_turn(self._acceptance)
 
     async def _execute_in_turn(self, command: events.Command) -> object:
         """Until the pull's turn, only execute commands on the record and the pin."""
