@@ -1,6 +1,7 @@
 """Single calls to the JSON gateway of an etcd member, and what their failures imply."""
 
 import asyncio
+import gzip
 import socket
 import ssl
 from collections.abc import Callable, Sequence
@@ -29,6 +30,7 @@ _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 5000),
 )
 COMPACTED_TEXT = "required revision has been compacted"
+_GZIP_MAGIC = b"\x1f\x8b"
 _TRANSIENT_REFUSALS = ("no leader", "too many requests")
 _PERMANENT_REFUSALS = ("permission denied", "user name is empty", "CommonName", "too large")
 
@@ -78,10 +80,12 @@ class EtcdGateway:
 
     async def fetch_metrics(self, endpoint: str) -> bytes:
         """Return the member's metrics in Prometheus's text format."""
-        request = http.encode_request("/metrics", b"", {"Host": urlsplit(endpoint).netloc}, "GET")
-        return await self._send_request(
+        headers = {"Host": urlsplit(endpoint).netloc, "Accept-Encoding": "gzip"}
+        request = http.encode_request("/metrics", b"", headers, "GET")
+        content = await self._send_request(
             endpoint, "metrics", request, REQUEST_TIMEOUT_SECONDS, lambda: None
         )
+        return gzip.decompress(content) if content.startswith(_GZIP_MAGIC) else content
 
     async def _send_request(
         self,

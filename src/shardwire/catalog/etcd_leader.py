@@ -8,6 +8,7 @@ overload, in which an election would only do harm, so the members' own sync time
 import asyncio
 import logging
 import re
+import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -15,7 +16,7 @@ from typing import NamedTuple
 from msgspec import json
 
 from shardwire.catalog.etcd_gateway import EtcdError, EtcdGateway
-from shardwire.catalog.etcd_space import fetch_statuses
+from shardwire.catalog.etcd_space import fetch_status, fetch_statuses
 from shardwire.errors import CatalogUnavailableError
 
 logger = logging.getLogger(__name__)
@@ -49,6 +50,8 @@ def choose_successor(
 
 
 async def replace_slow_leader(gateway: EtcdGateway, endpoints: Sequence[str]) -> None:
+    if not await _has_prompt_member(gateway, endpoints):
+        return
     results = await asyncio.gather(*(_measure_sync_seconds(gateway, url) for url in endpoints))
     sync_seconds = {url: each for url, each in zip(endpoints, results, strict=True) if each}
     slowest = max(sync_seconds, key=sync_seconds.__getitem__, default="")
@@ -68,6 +71,17 @@ async def replace_slow_leader(gateway: EtcdGateway, endpoints: Sequence[str]) ->
         )
     except EtcdError as error:
         raise CatalogUnavailableError(f"cannot move etcd's leadership: {error}") from error
+
+
+async def _has_prompt_member(gateway: EtcdGateway, endpoints: Sequence[str]) -> bool:
+    """A status needs no sync. If it is slow too, the metrics would only add to a busy link."""
+
+    async def is_prompt(endpoint: str) -> bool:
+        start_time = time.monotonic()
+        status = await fetch_status(gateway, endpoint)
+        return status is not None and time.monotonic() - start_time < SLOW_REQUEST_SECONDS / 2
+
+    return any(await asyncio.gather(*map(is_prompt, endpoints)))
 
 
 async def _measure_sync_seconds(gateway: EtcdGateway, endpoint: str) -> float | None:
