@@ -60,7 +60,8 @@ def build_constant(value: pa.Scalar) -> Expression:
 
 
 def build_null(data_type: pa.DataType) -> Expression:
-    return build_constant(pa.scalar(None, data_type))
+    # pa.scalar refuses a type that contains a UUID.
+    return build_constant(pa.nulls(1, data_type)[0])
 
 
 def build_column(index: int, data_type: pa.DataType) -> Expression:
