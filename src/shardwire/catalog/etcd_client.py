@@ -23,6 +23,8 @@ from shardwire.errors import CatalogUnavailableError
 # Earlier attempts stay open: a cluster that is merely slow still answers before the deadline.
 _MIN_HEDGE_DELAY_SECONDS = 0.25
 _MAX_HEDGE_DELAY_SECONDS = 1.2
+# A large request is slow without any fault, and each further attempt would make it slower.
+_MIN_BYTES_PER_SECOND = 1e6
 # An attempt that was sent outlives its request, because a late response raises the hedge delay.
 _ATTEMPT_TIMEOUT_SECONDS = 10.0
 _RETRY_DELAY_SECONDS = 0.05
@@ -87,6 +89,8 @@ class EtcdClient:
         failures: dict[str, str] = {}
         index = self._preferred_index
         start_time = next_attempt_time = loop.time()
+        transfer_seconds = len(request.body) / _MIN_BYTES_PER_SECOND
+        request.deadline += transfer_seconds
         self._silence_start_time = self._silence_start_time or start_time
         outage_deadline = max(
             self._silence_start_time + REQUEST_TIMEOUT_SECONDS, start_time + _OUTAGE_TIMEOUT_SECONDS
@@ -97,7 +101,7 @@ class EtcdClient:
                     attempt = self._attempt_request(self._endpoints[index], request, failures)
                     attempts[asyncio.create_task(attempt)] = index
                     index = (index + 1) % len(self._endpoints)
-                    next_attempt_time = now + self._hedge_delay.seconds
+                    next_attempt_time = now + self._hedge_delay.seconds + transfer_seconds
                 timeout = min(next_attempt_time, request.deadline) - now
                 if not attempts:
                     await asyncio.sleep(timeout)
