@@ -17,7 +17,9 @@ from shardwire.encoding.bits import (
     INT64_MIN,
     add_wrapping,
     allocate_words,
+    borrow_unaligned,
     copy_elements,
+    copy_span,
     count_set_bits,
     count_trailing_zeros,
     fill_elements,
@@ -90,7 +92,6 @@ from shardwire.encoding.strings import (
     MAX_KEPT_DICTIONARY_BYTES,
     build_string_block,
     concatenate_spans,
-    copy_spans,
 )
 from shardwire.encoding.tables import (
     CHECKSUM,
@@ -108,8 +109,9 @@ Allocator = Callable[[Words2D], Bytes]
 # The formats of numbers, apart from the exponents of scaled floats.
 _VERBATIM, _NO_VALUES, _MIXED_FLOATS = -1, -2, -3
 _EXCEPTION_CACHE_BITS = 10
-# A suffix is one word: its address in the table's memory, then its length.
-_LENGTH_BITS = 31
+# A suffix is one word. A short one has its text, and in the low byte twice its length, so it needs
+# no second random access. A long one has its address in the table, and twice its length minus one.
+_MAX_INLINE_BYTES, _LENGTH_BITS = 7, 31
 _MAX_INPUT_BYTES = 1 << 64 - _LENGTH_BITS
 # Collects the low bit of each of eight bytes in the highest byte.
 _BIT_COLLECTOR = 0x0102040810204080
@@ -424,13 +426,35 @@ def _store_suffixes(
 ) -> None:
     stream = get_stream(block, SUFFIX_OFFSETS)
     address, count = _locate_text(table, get_stream(block, SUFFIX_TEXT)), stream[COUNT] - 1
+    text = borrow_unaligned(table.memory)
     for start in range(0, count, TILE_SIZE):
         read_tiles(stream, start, tile[:TILE_SIZE])
         tile[TILE_SIZE] = read_tile_start(stream, start + TILE_SIZE)
         spans = tile[: min(count - start, TILE_SIZE)]
         for index in range(len(spans)):
-            tile[index] = address + tile[index] << _LENGTH_BITS | tile[index + 1] - tile[index]
+            position, length = address + tile[index], tile[index + 1] - tile[index]
+            inline = text[unsigned(position)] << 8 | 2 * length
+            reference = position << _LENGTH_BITS | 2 * length - 1
+            tile[index] = inline if length <= _MAX_INLINE_BYTES else reference
         _store_fields(spans, first + start, positions, 64, fields)
+
+
+@subroutine
+def _get_suffix_length(suffix: int) -> int:
+    return (suffix & (make_mask(_LENGTH_BITS) if suffix & 1 else 0xFF)) + 1 >> 1
+
+
+@expanded_subroutine
+def _copy_suffixes(table: BlockTable, suffixes: Words, offsets: Words, output: Bytes) -> None:
+    """Each copy may write past its end, where the next one or the padding follows."""
+    source, target = borrow_unaligned(table.memory), borrow_unaligned(output)
+    for index in range(len(suffixes)):
+        suffix, position = suffixes[index], offsets[index]
+        if suffix & 1:
+            start, length = shift_right(suffix, _LENGTH_BITS), offsets[index + 1] - position
+            copy_span(source, start, target, position, length)
+        else:
+            target[unsigned(position)] = suffix >> 8
 
 
 @expanded_subroutine
@@ -501,21 +525,22 @@ def _permute_strings(
         for index in range(len(used)):
             starts[index], lengths[index] = entry_starts[used[index]], entry_lengths[used[index]]
         prefix_offsets, prefix_text = concatenate_spans(table.memory, starts, lengths)
-        starts = values[: count if has_suffixes else 0]
-        _load_fields(suffix_fields, first_field, indices, 0, 64, starts)
+        suffixes = suffix_fields[first_field : first_field + count * has_suffixes]
+        if len(indices):
+            suffixes = values[: len(suffixes)]
+            _load_fields(suffix_fields, 0, indices, 0, 64, suffixes)
         first_field += count
-        offsets = values[len(starts) : 2 * len(starts) + 1]
+        offsets = values[len(suffixes) : 2 * len(suffixes) + 1]
         offsets[0] = suffix_bytes = 0
-        for index in range(len(starts)):
-            suffix_bytes += starts[index] & make_mask(_LENGTH_BITS)
-            starts[index] = shift_right(starts[index], _LENGTH_BITS)
+        for index in range(len(suffixes)):
+            suffix_bytes += _get_suffix_length(suffixes[index])
             offsets[index + 1] = suffix_bytes
         header[FLAGS], header[TEXT_BYTES] = flags, prefix_bytes + suffix_bytes
         output, end = build_string_block(
             output, size, header, workspace.bitmap, codes, prefix_offsets, prefix_text, offsets, 0
         )
         stream = get_stream(output[size:], SUFFIX_TEXT)
-        copy_spans(table.memory, starts, offsets, get_data(stream))
+        _copy_suffixes(table, suffixes, offsets, get_data(stream))
         clear_padding(stream)
         sizes[extent], size = 8 * (end - size), end
     return output
