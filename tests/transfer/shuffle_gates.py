@@ -6,11 +6,13 @@ Each sorted bucket adds a line to `sorts`.
 """
 
 import os
+from itertools import chain
 from pathlib import Path
 
 from shardwire.encoding import OFFSET
 from shardwire.transfer.coordinator import dispatch
 from shardwire.transfer.coordinator.executor import Executor
+from shardwire.transfer.shuffle.staging import is_split
 from shardwire.transfer.shuffle.work import ShuffleWork
 
 directories = []
@@ -22,8 +24,9 @@ def get_path(context, name):
 
 def corrupt_batches(work):
     store = work._context.store
-    for batch in (batch for batches in work.staged.stripes.values() for batch in batches):
-        with store.open(batch.object_id) as stored:
+    stripes = [each for each in work._assignment.stripes if each.is_staged]
+    for batch in filter(is_split, chain.from_iterable(map(work._list_extents, stripes))):
+        with store.open(batch.id) as stored:
             store._segment.memory[stored.get_table().entries[0, :, OFFSET] + 40] ^= 1
 
 
@@ -33,13 +36,13 @@ def list_permitted_sorts(work, tasks, stripe):
         corrupt_batches(work)
         os.remove(path)
     is_suspended = get_path(context, "suspend-sorts").exists()
-    for row, task in list_sorts(work, tasks, stripe):
-        if not (is_suspended and task.args[-1] % 2):
-            yield row, task
+    for task in list_sorts(work, tasks, stripe):
+        if not (is_suspended and task.bucket % 2):
+            yield task
 
 
-def sort_and_log(work, tasks, stripe, bucket, handle):
-    sort_bucket(work, tasks, stripe, bucket, handle)
+def sort_and_log(work, tasks, stripe, bucket, fetch):
+    sort_bucket(work, tasks, stripe, bucket, fetch)
     with get_path(work._context, "sorts").open("a") as log:
         log.write(f"{work._context.config.node} {bucket}\n")
 

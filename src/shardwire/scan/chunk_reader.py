@@ -39,6 +39,8 @@ from shardwire.store.segment import PAGE_BYTES
 
 # This bounds how long a verified chunk stays unsealed while the stream moves.
 _REPORT_INTERVAL_SECONDS = 0.04
+# A chunk of this size is reported at once. The sender takes long to build the next one.
+_REPORTED_CHUNK_BYTES = 4 << 20
 
 
 @dataclass(slots=True, kw_only=True)
@@ -131,6 +133,8 @@ class _ChunkReader:
                 next_index = claims.claim_index() if claims else index + 1
                 self._reader.send_index(next_index)
                 self._receive_chunk(requests[index], index, part)
+                if len(self._report.chunks[-1].table.memory) >= _REPORTED_CHUNK_BYTES:
+                    self._send_report()
                 part, index = _receive_part_header(self._reader, self._sender), next_index
                 if part.is_end:
                     return self._report

@@ -133,8 +133,8 @@ class Ledger:
         self.statuses: dict[int, StripeStatus] = {}
         self.link_incarnations: dict[int, str] = {}
         self.discarded_wire_bytes = 0
-        # Gets the start of each stripe that becomes complete, under `lock`.
-        self.report_completion: Callable[[int], object] = lambda start: None
+        # Gets the start of each stripe that gains an extent, under `lock`.
+        self.report_seal: Callable[[int], object] = lambda start: None
         self._store = store
         self._intent_id = intent_id
         self._node = node
@@ -245,6 +245,23 @@ class Ledger:
             )
             return set(items)
 
+    def replace_extents(self, ids: list[str], allocation: Allocation, entry: LedgerEntry) -> None:
+        """Seal one object with the rows of the extents `ids`, unless one has been discarded."""
+        with self.lock:
+            rows = self._stripes[start := self.find_stripe(entry.start)]
+            if not all(key in rows.items for key in ids):
+                return
+            wire_bytes = sum(rows.items[key].wire_bytes for key in ids)
+            # A crash in between costs these rows, whereas an overlap would leak memory.
+            self._store.free(ids, self._intent_id)
+            for key in ids:
+                rows.remove_item(rows.items[key])
+            try:
+                entry = msgspec.structs.replace(entry, wire_bytes=wire_bytes)
+                self.seal_chunks([allocation], [[entry]])
+            finally:
+                self.statuses = self.statuses | {start: rows.get_status()}
+
     def discard_corrupt_extents(self) -> None:
         if corrupt_ids := self._store.list_corrupt_ids():
             with self.lock:
@@ -262,8 +279,8 @@ class Ledger:
             if self._stripes[start := self.find_stripe(item.start)].add_item(item):
                 starts.add(start)
         self.statuses = self.statuses | {s: self._stripes[s].get_status() for s in starts}
-        for start in filter(self.get_digest, starts):
-            self.report_completion(start)
+        for start in starts:
+            self.report_seal(start)
 
     def _remove_items(self, start: int, items: Sequence[_Item]) -> None:
         if not items:

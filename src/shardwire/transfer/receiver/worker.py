@@ -4,7 +4,6 @@ import math
 import threading
 import time
 from collections.abc import Awaitable, MutableMapping
-from concurrent.futures import ThreadPoolExecutor
 
 from cachetools import LRUCache
 from msgspec.structs import replace
@@ -29,7 +28,7 @@ from shardwire.transfer.receiver.messages import (
     PollResponse,
 )
 from shardwire.transfer.reuse.matching import register_reuse
-from shardwire.transfer.shuffle.work import ShuffleWork, get_max_task_count, register_shuffle
+from shardwire.transfer.shuffle.work import ShuffleWork, create_shuffle_pools, register_shuffle
 
 # Longer than a takeover. The ledger outlives the jobs, so a later coordinator still resumes.
 _MAX_POLL_GAP_SECONDS = 15.0
@@ -41,7 +40,7 @@ class Receiver:
         self._context = context
         # One pool bounds the threads of all pulls and their copies.
         self._pool = FetchPool(context.config.core_count)
-        self._shuffle_pool = ThreadPoolExecutor(get_max_task_count(context), "shuffle")
+        self._shuffle_pool = create_shuffle_pools(context)
         self._lock = create_short_lock()
         # By intent ID.
         self._work: dict[str, AssignedWork] = {}

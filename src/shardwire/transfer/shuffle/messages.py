@@ -71,6 +71,8 @@ class SliceSample(Struct, frozen=True):
     column_count: int
     # The mean logical size of a row's keys.
     key_bytes: float = 0.0
+    # By bucket, a row's size over the mean. Empty unless some buckets clearly have larger rows.
+    size_factors: tuple[float, ...] = ()
 
 
 class BucketSizesRequest(Struct, frozen=True):
@@ -89,19 +91,22 @@ class BucketSizes(Struct, frozen=True):
 class FragmentRequest(Struct, frozen=True, array_like=True):
     intent_id: str
     starts: tuple[int, ...]
-    bucket: int
+    buckets: tuple[int, ...]
+    bucket_count: int
     options: ChunkOptions
 
     def describe_object(self) -> ObjectRequest:
         """Return what the checksum of the stream's chunk covers."""
-        return ObjectRequest((f"{self.intent_id}/{self.bucket}/{self.starts}",), self.options)
+        return ObjectRequest((f"{self.intent_id}/{self.buckets}/{self.starts}",), self.options)
 
 
 class FragmentListing(Struct, frozen=True, array_like=True):
     """Unless it is empty, a stream with the blocks follows."""
 
-    # For each fragment, the slice rank at which its batch begins.
+    # For each fragment: its bucket, and the slice rank at which its batch begins.
+    buckets: list[int]
     first_ranks: list[int]
+    byte_count: int
     core_count: int
 
 

@@ -7,30 +7,37 @@ assignment and a restart need no code of their own. The ledger's lock guards all
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable, Collection, Iterator
-from concurrent.futures import Executor, Future
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from typing import cast
+from itertools import chain
+from typing import NamedTuple, cast
 
 import numpy as np
 from msgspec.structs import replace
 
+from shardwire.bulk.channel import Callback
 from shardwire.context import WorkerContext
 from shardwire.encoding import CHECKSUM, list_blocks
-from shardwire.errors import DataUnavailableError, ShardwireError
+from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
 from shardwire.maintenance.jobs import register_job
-from shardwire.model import Extent, generate_id
-from shardwire.rpc.data_client import CallHandle
+from shardwire.model import Extent
 from shardwire.rpc.data_server import DataCall
 from shardwire.scan.fetch_pool import FetchPool
 from shardwire.store.lazy_allocation import LazyAllocation
 from shardwire.store.objects import Allocation
+from shardwire.store.ranges import RangeSet
 from shardwire.transfer.receiver.assigned_work import AssignedWork
 from shardwire.transfer.receiver.ledger import LedgerEntry
 from shardwire.transfer.receiver.messages import Assignment, ReceiverStatus, ShuffleTasks, Stripe
 from shardwire.transfer.shuffle.colocation import locate_partitions
-from shardwire.transfer.shuffle.exchange import Exchange, serve_fragments
+from shardwire.transfer.shuffle.exchange import (
+    Exchange,
+    FragmentFetch,
+    call_when_done,
+    serve_fragments,
+)
 from shardwire.transfer.shuffle.messages import (
     CHOOSE_BUCKETS,
     FETCH_FRAGMENTS,
@@ -42,37 +49,55 @@ from shardwire.transfer.shuffle.messages import (
     FragmentRequest,
 )
 from shardwire.transfer.shuffle.sampling import evaluate_sample
+from shardwire.transfer.shuffle.sorting import sort_bucket
 from shardwire.transfer.shuffle.staging import (
-    Batch,
-    StagedRows,
     group_extents,
+    is_split,
+    measure_buckets,
     split_extents,
 )
 
-_FETCHING_TASK_COUNT = 4
-
-# The first row of a task identifies it.
-_Task = tuple[int, Callable[[CallHandle], None]]
+# The link needs several requests at a time, also on a node with one core.
+_EXTRA_FETCH_COUNT = 4
 
 
-def get_max_task_count(context: WorkerContext) -> int:
-    """A task fetches from one node at a time, so the link needs several beside those that sort."""
-    return context.config.core_count + _FETCHING_TASK_COUNT
+class ShufflePools(NamedTuple):
+    """The threads of all pulls of a node."""
+
+    # One for each core, which also bounds the private memory of the bulk processes.
+    tasks: Executor
+    fetches: Executor
+
+
+def create_shuffle_pools(context: WorkerContext) -> ShufflePools:
+    count = context.config.core_count
+    fetches = ThreadPoolExecutor(count + _EXTRA_FETCH_COUNT, "exchange")
+    return ShufflePools(ThreadPoolExecutor(count, "shuffle"), fetches)
+
+
+class _Task(NamedTuple):
+    # The first row identifies it.
+    start: int
+    stop: int
+    run: Callable[[FragmentFetch], None]
+    # None for a split.
+    bucket: int | None = None
 
 
 class ShuffleWork(AssignedWork):
     def __init__(
-        self, context: WorkerContext, pool: FetchPool, assignment: Assignment, executor: Executor
+        self, context: WorkerContext, pool: FetchPool, assignment: Assignment, pools: ShufflePools
     ) -> None:
         super().__init__(context, pool, assignment)
-        self.staged = StagedRows(context.store, self.reception.intent_id)
-        self.ledger.report_completion = self._handle_completion
+        self.ledger.report_seal = self._handle_seal
         self._context = context
-        self._executor = executor
-        link = pool.get_link(context.config.cluster)
-        self._exchange = Exchange(context, self.staged, self.reception.intent_id, link)
+        self._executor = pools.tasks
+        link, intent_id = pool.get_link(context.config.cluster), self.reception.intent_id
+        self._exchange = Exchange(context, self.ledger, intent_id, link, pools.fetches)
         self._queue = deque[_Task]()
-        self._running: dict[int, CallHandle] = {}
+        self._running: dict[_Task, FragmentFetch] = {}
+        # For the digest of a complete staged stripe, whether all its extents are split.
+        self._is_split: dict[int, bool] = {}
         self._completion: Future[None] = Future()
         # Whether a task has failed since one last succeeded.
         self._has_failed = False
@@ -86,20 +111,23 @@ class ShuffleWork(AssignedWork):
             self._replace_assignment(assignment)
             if assignment.source is not None:
                 self._exchange.source_link = self.reception.pool.get_link(assignment.source.cluster)
-            self.staged.discard_corrupt_stripes()
             self._completion = Future()
             super().update_jobs(assignment)
-            self._discard_stripes(self._get_tasks().surplus_starts)
+            for start in self._get_tasks().surplus_starts:
+                self.ledger.retain_extents(start, ())
             self._queue_tasks()
 
     def stop(self) -> None:
         with self.ledger.lock:
             self._replace_assignment(replace(self._assignment, pulls=frozenset()))
+            for fetch in self._running.values():
+                fetch.abort()
             super().stop()
 
     def free_staged_rows(self) -> None:
-        with self.ledger.lock:
-            self._discard_stripes([s.start for s in self._assignment.stripes if s.is_staged])
+        for stripe in self._assignment.stripes:
+            if stripe.is_staged:
+                self.ledger.retain_extents(stripe.start, ())
 
     async def wait_for_status(self, timeout: float) -> ReceiverStatus:
         """Return once all assigned stripes are complete, or after `timeout`."""
@@ -110,96 +138,102 @@ class ShuffleWork(AssignedWork):
             # A large sort, or a wait for the threads of other pulls, is no stall.
             self.reception.progress_time = time.monotonic()
         status = await super().wait_for_status(timeout)
-        staged_starts = {stripe.start for stripe in self._assignment.stripes if stripe.is_staged}
-        # A staged stripe is complete only as fragments.
-        stripes = {
-            start: replace(each, digest=0) if start in staged_starts else each
-            for start, each in status.stripes.items()
-        } | self.staged.get_statuses()
-        wire_bytes = sum(each.wire_bytes for each in stripes.values())
-        wire_bytes -= sum(each.wire_bytes for each in status.stripes.values())
-        return replace(status, stripes=stripes, wire_bytes=status.wire_bytes + wire_bytes)
+        # A staged stripe is complete only as fragments. Every holder's have the same rows.
+        staged = {
+            stripe.start: replace(each, digest=int(bool(each.digest) and self._is_complete(stripe)))
+            for stripe in self._assignment.stripes
+            if stripe.is_staged and (each := status.stripes.get(stripe.start))
+        }
+        return replace(status, stripes=status.stripes | staged)
 
     def _replace_assignment(self, assignment: Assignment) -> None:
         staged_nodes, self.reception.assignment = self._get_tasks().staged_nodes, assignment
         self._queue.clear()
         if staged_nodes != self._get_tasks().staged_nodes:
             # A fetch may be waiting for a silent node.
-            for handle in self._running.values():
-                handle.abort()
+            for fetch in self._running.values():
+                fetch.abort()
 
-    def _discard_stripes(self, starts: Collection[int]) -> None:
-        statuses = self.staged.get_statuses() if starts else {}
-        self.ledger.discarded_wire_bytes += sum(
-            statuses[s].wire_bytes for s in statuses.keys() & starts
-        )
-        self.staged.discard_stripes(starts)
-        for start in starts:
-            self.ledger.retain_extents(start, ())
+    def _list_extents(self, stripe: Stripe) -> list[Extent]:
+        with self.ledger.lock:
+            while True:
+                # Listing discards any corrupt extent, which changes the digest.
+                with suppress(DataUnavailableError):
+                    digest = self.ledger.get_digest(stripe.start)
+                    return self.ledger.list_extents(stripe.start, digest)
+
+    def _is_complete(self, stripe: Stripe) -> bool:
+        if not (stripe.is_staged and (digest := self.ledger.get_digest(stripe.start))):
+            return bool(self.ledger.get_digest(stripe.start))
+        if digest not in self._is_split:
+            self._is_split[digest] = all(map(is_split, self._list_extents(stripe)))
+        return self._is_split[digest]
 
     def _list_missing_stripes(self) -> list[Stripe]:
-        assignment, staged = self._assignment, self.staged.stripes
-        return [
-            stripe
-            for stripe in assignment.stripes
-            if stripe.start in assignment.pulls
-            and not (stripe.start in staged if stripe.is_staged else self._get_digest(stripe))
-        ]
+        stripes, pulls = self._assignment.stripes, self._assignment.pulls
+        return [each for each in stripes if each.start in pulls and not self._is_complete(each)]
 
     def _get_tasks(self) -> ShuffleTasks:
         return cast(ShuffleTasks, self._assignment.shuffle)
 
-    def _get_digest(self, stripe: Stripe) -> int:
-        return self.ledger.get_digest(stripe.start)
-
     def _list_source_starts(self) -> frozenset[int]:
-        return frozenset(each.start for each in self._list_missing_stripes() if each.is_staged)
+        return self._assignment.pulls & {s.start for s in self._assignment.stripes if s.is_staged}
 
-    def _handle_completion(self, start: int) -> None:
-        """A staged stripe can now be split. An output stripe matters only if it is the last."""
-        offsets = self._get_tasks().plan.offsets
-        if not (offsets and start >= offsets[0] and self._queue):
+    def _handle_seal(self, start: int) -> None:
+        """With tasks in the queue, this can wait until they have started."""
+        if not self._queue and not self._has_failed:
             self._queue_tasks()
 
     def _queue_tasks(self) -> None:
-        with self.ledger.lock:
-            self._queue.clear()
-            tasks, stripes = self._get_tasks(), self._list_missing_stripes()
-            for stripe in stripes:
-                list_tasks = self._list_splits if stripe.is_staged else self._list_sorts
-                # A corrupt extent can leave a stripe incomplete. The next poll receives it again.
-                with suppress(DataUnavailableError):
-                    listed = list_tasks(tasks, stripe)
-                    self._queue += (task for task in listed if task[0] not in self._running)
-            if offsets := tasks.plan.offsets:
-                # The smallest buckets go last, so that all cores finish together.
-                sizes = dict(zip(offsets, np.diff(offsets).tolist(), strict=False))
-                self._queue = deque(sorted(self._queue, key=lambda task: -sizes.get(task[0], 0)))
-            if not stripes and not self._completion.done():
-                self._completion.set_result(None)
-            self._start_tasks()
+        tasks, stripes = self._get_tasks(), self._list_missing_stripes()
+        running_starts = {task.start for task in self._running}
+        lists = [
+            list((self._list_splits if stripe.is_staged else self._list_sorts)(tasks, stripe))
+            for stripe in stripes
+        ]
+        # Small tasks go last, so that all cores finish together. Later stripes can still move.
+        lists.sort(key=lambda each: min((task.start - task.stop for task in each), default=0))
+        self._queue = deque(task for task in chain(*lists) if task.start not in running_starts)
+        if not stripes and not self._completion.done():
+            self._completion.set_result(None)
+        self._start_tasks()
 
     def _start_tasks(self) -> None:
-        """The reservation covers one task. Further ones run while the node has free memory."""
-        while self._queue and len(self._running) < get_max_task_count(self._context):
-            get_bytes = self._get_tasks().plan.get_budget_bytes
-            extra_bytes = get_bytes(len(self._running) + 1) - get_bytes(1)
-            if extra_bytes and extra_bytes > self._context.store.get_available_bytes():
+        """Sorts start in groups, which share a fetch. One group is fetched ahead of the cores."""
+        tasks, core_count = self._get_tasks(), self._context.config.core_count
+        group_size = min(max(len({*tasks.staged_nodes.values()}) - 1, 1), core_count)
+        while self._queue and len(self._running) <= core_count + group_size:
+            count = min(group_size, len(self._queue))
+            while count and not self._has_memory(len(self._running) + count):
+                count -= 1
+            if not count:
                 return
-            row, run = self._queue.popleft()
-            self._running[row] = handle = CallHandle()
-            self._executor.submit(self._run_task, row, run, handle)
+            group = [self._queue.popleft() for _ in range(count)]
+            buckets = tuple(task.bucket for task in group if task.bucket is not None)
+            fetch = self._exchange.start_fetch(tasks, buckets) if buckets else FragmentFetch()
+            self._running |= dict.fromkeys(group, fetch)
+            call_when_done(fetch.results, partial(self._submit_tasks, group, fetch))
 
-    def _run_task(self, row: int, run: Callable[[CallHandle], None], handle: CallHandle) -> None:
+    def _has_memory(self, task_count: int) -> bool:
+        """The reservation covers one task. Further ones run while the node has free memory."""
+        get_bytes = self._get_tasks().plan.get_budget_bytes
+        extra_bytes = get_bytes(task_count) - get_bytes(1)
+        return not extra_bytes or extra_bytes <= self._context.store.get_available_bytes()
+
+    def _submit_tasks(self, group: list[_Task], fetch: FragmentFetch) -> None:
+        results = [self._executor.submit(self._run_task, task, fetch) for task in group]
+        call_when_done(results, fetch.resources.close)
+
+    def _run_task(self, task: _Task, fetch: FragmentFetch) -> None:
         reception, error = self.reception, None
         try:
-            if not handle.is_aborted:
-                run(handle)
+            if not fetch.is_aborted:
+                task.run(fetch)
         except Exception as raised:
             error = raised
         with self.ledger.lock:
-            del self._running[row]
-            if handle.is_aborted:
+            del self._running[task]
+            if fetch.is_aborted:
                 return self._queue_tasks()
             self._has_failed = error is not None
             with reception.pool.lock:
@@ -207,61 +241,71 @@ class ShuffleWork(AssignedWork):
                     reception.record_seal()
                 else:
                     reception.record_fault(error)
-            self._start_tasks()
+            if self._queue or error is not None:
+                self._start_tasks()
+            else:
+                self._queue_tasks()
 
     def _list_splits(self, tasks: ShuffleTasks, stripe: Stripe) -> Iterator[_Task]:
-        if not (digest := self._get_digest(stripe)):
+        if stripe.start not in self.ledger.statuses:
             return
-        extents, start = self.ledger.list_extents(stripe.start, digest), stripe.start
-        for group in group_extents(extents, tasks.plan.batch_row_count):
-            if not self.staged.has_batch(stripe.start, digest, start):
-                yield start, partial(self._split_batch, tasks, stripe, digest, start, group)
-            start += sum(extent.row_count for extent in group)
+        running = RangeSet(task[:2] for task in self._running)
+
+        def is_taken(row: int) -> bool:
+            return bool(running.intersect(row, row + 1))
+
+        arguments = (self._list_extents(stripe), tasks.plan.batch_row_count, is_taken)
+        for start, extents in group_extents(stripe.start, *arguments):
+            stop = start + sum(extent.row_count for extent in extents)
+            yield _Task(start, stop, partial(self._split_batch, tasks, stripe, start, extents))
 
     def _split_batch(
         self,
         tasks: ShuffleTasks,
         stripe: Stripe,
-        digest: int,
         start: int,
         extents: list[Extent],
-        handle: CallHandle,
+        fetch: FragmentFetch,
     ) -> None:
-        ledger, store, intent_id = self.ledger, self._context.store, self.reception.intent_id
-        wire_bytes = ledger.statuses[stripe.start].wire_bytes
-        row_count, extent_ids = sum(each.row_count for each in extents), [e.id for e in extents]
-        rows = (stripe.start, stripe.stop, start, start + row_count)
-        batch = Batch(generate_id(), *rows, digest, wire_bytes)
-        batch = split_extents(self._context, intent_id, tasks, batch, extent_ids)
-        with ledger.lock:
-            if stripe.start not in self._assignment.pulls or self._get_digest(stripe) != digest:
-                return store.free([batch.object_id], intent_id)
-            if not self.staged.add_batch(batch):
-                return
-            for job in self._pull_jobs:
-                job.retain_stripes(self._list_source_starts())
-            total_bytes = store.get_held_bytes(intent_id) + store.get_reserved_bytes(intent_id)
-            ledger.retain_extents(stripe.start, ())
-            ledger.discarded_wire_bytes -= wire_bytes
-            with suppress(ShardwireError):
-                store.reserve(intent_id, total_bytes, includes_held=True)
-            self._queue_tasks()
+        store, intent_id = self._context.store, self.reception.intent_id
+        with LazyAllocation(store, intent_id) as target:
+            entry = split_extents(self._context, tasks, start, extents, target)
+            with self.ledger.lock:
+                if stripe.start not in self._assignment.pulls:
+                    return
+                total_bytes = store.get_held_bytes(intent_id) + store.get_reserved_bytes(intent_id)
+                ids = [extent.id for extent in extents]
+                self.ledger.replace_extents(ids, target.allocation, entry)
+                with suppress(ShardwireError):
+                    store.reserve(intent_id, total_bytes, includes_held=True)
 
     def _list_sorts(self, tasks: ShuffleTasks, stripe: Stripe) -> Iterator[_Task]:
-        offsets = tasks.plan.offsets
         for bucket in range(*stripe.buckets or (0, 0)):
-            if self._is_missing(stripe, offsets[bucket], offsets[bucket + 1]):
-                yield offsets[bucket], partial(self._sort_bucket, tasks, stripe, bucket)
+            start, stop = tasks.plan.offsets[bucket : bucket + 2]
+            if self._is_missing(stripe, start, stop):
+                yield _Task(start, stop, partial(self._sort_bucket, tasks, stripe, bucket), bucket)
 
     def _is_missing(self, stripe: Stripe, start: int, stop: int) -> bool:
         missing_rows = self.ledger.list_missing_rows([stripe.start])
         return any(max(start, first) < min(stop, last) for first, last in missing_rows)
 
     def _sort_bucket(
-        self, tasks: ShuffleTasks, stripe: Stripe, bucket: int, handle: CallHandle
+        self, tasks: ShuffleTasks, stripe: Stripe, bucket: int, fetch: FragmentFetch
     ) -> None:
-        with LazyAllocation(self._context.store, self.reception.intent_id) as target:
-            entries = self._exchange.build_bucket(tasks, bucket, handle, target)
+        context, rows = self._context, tasks.plan.offsets[bucket : bucket + 2]
+        with LazyAllocation(context.store, self.reception.intent_id) as target:
+            try:
+                block_entries, entries = context.bulk.run(
+                    sort_bucket,
+                    *(tasks.schema, tasks.plan.order.sort_keys, rows, fetch.list_fragments(bucket)),
+                    Callback(target.allocate_table),
+                )
+            except CorruptDataError:
+                # The retry bypasses the wire codecs, so that a defect in them costs only time.
+                self._exchange.is_compressed = False
+                context.store.report_corruption(fetch.local_ids)
+                raise
+            target.allocation.table.entries[:] = block_entries
             with self.ledger.lock:
                 if stripe.start in self._assignment.pulls:
                     self._seal_extents(stripe, target.allocation, entries)
@@ -282,15 +326,14 @@ class ShuffleWork(AssignedWork):
 
 
 def register_shuffle(context: WorkerContext, get_work: Callable[[str], ShuffleWork]) -> None:
-    def measure_buckets(request: BucketSizesRequest, call: DataCall) -> BucketSizes:
-        staged = get_work(request.intent_id).staged
-        return staged.measure_buckets(request.starts, request.bucket_count)
+    def measure_stripes(request: BucketSizesRequest, call: DataCall) -> BucketSizes:
+        return measure_buckets(get_work(request.intent_id).ledger, request)
 
     def send_fragments(request: FragmentRequest, call: DataCall) -> FragmentListing:
-        return serve_fragments(context, get_work(request.intent_id).staged, request, call)
+        return serve_fragments(context, get_work(request.intent_id).ledger, request, call)
 
-    context.server.register(MEASURE_BUCKETS, measure_buckets)
-    # Each node has at most one request for each of its tasks.
+    context.server.register(MEASURE_BUCKETS, measure_stripes)
+    # Each node bounds its requests by its threads.
     context.server.register_stream(FETCH_FRAGMENTS, send_fragments)
     register_job(context, LOCATE_PARTITIONS, partial(locate_partitions, context))
     register_job(
