@@ -29,6 +29,8 @@ _CANCELLATION_POLL_SECONDS = 0.5
 # Jobs that have used less CPU time go first, but overtake a waiter for at most this long.
 _MAX_OVERTAKING_SECONDS = 20.0
 
+_M_ARENA_MAX = -8
+
 _libc = ctypes.CDLL(None)
 _current_reservation = ContextVar["_ThreadReservation | None"]("reservation", default=None)
 
@@ -144,6 +146,16 @@ class Reservation(_ThreadReservation):
             return start_times[waiter] + min(waiter._owner.cpu_seconds, _MAX_OVERTAKING_SECONDS)
 
         return min(start_times, key=get_priority, default=self) is self
+
+
+def limit_arenas(count: int) -> None:
+    """Threads that share an arena wait for its lock, and each arena keeps its own free memory."""
+    _libc.mallopt(_M_ARENA_MAX, count)
+
+
+def release_free_memory() -> None:
+    _libc.malloc_trim(0)
+    pa.default_memory_pool().release_unused()
 
 
 def reserve_working_memory(byte_count: int) -> None:

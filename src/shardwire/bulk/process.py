@@ -1,6 +1,7 @@
 """A bulk process. It maps the store, keeps no state, and has one thread for each channel."""
 
 import os
+import select
 import socket
 import threading
 from contextlib import suppress
@@ -9,10 +10,12 @@ from typing import NamedTuple
 from shardwire.bulk.channel import Channel, ChannelClosedError
 from shardwire.bulk.cores import bind_to_core, yield_to_commands
 from shardwire.store.segment import SegmentMapping
+from shardwire.working_memory import limit_arenas, release_free_memory
 
 # Pages that the kernel has not merged into huge ones take 0.2% of their size in each process's
 # page tables, which would add up to a tenth of the store on a large node.
 _MAX_PAGE_TABLE_KIB = 64 << 10
+_TRIM_MILLISECONDS = 5000
 
 
 class ProcessSettings(NamedTuple):
@@ -30,8 +33,13 @@ def run_bulk_process(
     This thread keeps the worker's priority, so only a process that is stopped or hung is silent.
     """
     mapping = SegmentMapping(segment_descriptor, settings.segment_capacity)
+    limit_arenas(1)
+    (poller := select.poll()).register(control, select.POLLIN)
     while True:
         control.send(str(os.getpid()).encode())
+        # Pings end soon after the node's last call.
+        if not poller.poll(_TRIM_MILLISECONDS):
+            release_free_memory()
         message, descriptors, _, _ = socket.recv_fds(control, 1, 1)
         if not message:
             return

@@ -15,7 +15,6 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
-import pyarrow as pa
 
 from shardwire.bulk.fork_server import ForkServer
 from shardwire.bulk.pool import BulkPool
@@ -41,11 +40,12 @@ from shardwire.security.signer import Signer
 from shardwire.security.worker_authorizer import WorkerAuthorizer
 from shardwire.store import BlockStore
 from shardwire.store.budget import compute_headroom
+from shardwire.working_memory import limit_arenas, release_free_memory
 
 # The worker's only message to its control process is this line, or a line with an ErrorMessage.
 READY_LINE = b"ready\n"
 
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _MAX_ARENA_COUNT = 8
 _TRIM_INTERVAL_SECONDS = 30
 _IDLE_CPU_SECONDS = 0.15
@@ -95,16 +95,14 @@ def _trim_heap_while_idle(listener: DataListener) -> None:
         start_cpu_seconds = time.process_time()
         listener.thread.join(_TRIM_INTERVAL_SECONDS)
         if time.process_time() - start_cpu_seconds < _IDLE_CPU_SECONDS:
-            _libc.malloc_trim(0)
-            pa.default_memory_pool().release_unused()
+            release_free_memory()
 
 
 def _configure_allocator(core_count: int) -> None:
     """Let glibc reuse chunk buffers. By default it unmaps them, and each use faults them in."""
     _libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
     _libc.mallopt(_M_TRIM_THRESHOLD, 64 << 20)
-    # Threads that share an arena wait for its lock, and each arena keeps its own free memory.
-    _libc.mallopt(_M_ARENA_MAX, min(core_count, _MAX_ARENA_COUNT))
+    limit_arenas(min(core_count, _MAX_ARENA_COUNT))
 
 
 def _follow_reloads(channel: socket.socket, credentials: NodeCredentials) -> None:
