@@ -58,9 +58,13 @@ def test_surplus_staged_rows_make_room_for_copies(seed):
     assert run_schedule(seed, is_shuffle=True) == "replicated"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="KP1: it keeps its partitions")
 def test_slow_node_does_not_delay_a_partitioned_pull():
     assert run_schedule(7835, is_shuffle=True) == "replicated"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="KP1: helpers need free memory")
+def test_slow_node_does_not_delay_a_partitioned_pull_onto_full_nodes():
+    assert run_schedule(12321, is_shuffle=True) == "replicated"
 
 
 def test_schedules_with_a_loose_bound_have_no_violation(monkeypatch):

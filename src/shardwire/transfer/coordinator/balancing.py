@@ -17,6 +17,8 @@ _RESTART_FACTOR = 2
 _STALL_SHARE = 1 / 6
 _MIN_STALLED_SECONDS = 1.0
 _MAX_STALLED_SECONDS = 5.0
+# A node is slow if others have staged more than this share of its stripes.
+_SLOW_STAGING_SHARE = 1 / 4
 
 
 def measure_missing_bytes(status: ReceiverStatus, stripes: Iterable[Stripe]) -> float:
@@ -84,8 +86,9 @@ def _move_stripes(
         status = attempt.get_status(node)
         is_started = stripe.start in status.arriving_row_counts or status.get_row_count(stripe) > 0
         may_restart = is_started and node == stripe.holders[0] and _is_own_limit(status)
-        # A shuffle has memory to replace only one node, and colocation relies on the owners.
-        if stripe.reuse or attempt.record.shuffle or (is_started and not may_restart):
+        if stripe.reuse or (is_started and not may_restart):
+            return None
+        if attempt.record.shuffle and not _may_take_over(attempt, helper, queues[helper], stripe):
             return None
         seconds = estimate_seconds(helper, [*queues[helper], stripe])
         is_faster = seconds * (_RESTART_FACTOR if is_started else 1) + MIN_POLL_SECONDS < end
@@ -103,6 +106,26 @@ def _move_stripes(
             queues[helper].append(stripe)
             ends[node] = estimate_end(node)
             helpers.append(helper)
+
+
+def _may_take_over(attempt: Attempt, helper: int, queue: list[Stripe], stripe: Stripe) -> bool:
+    """Return whether `helper` may take a stripe of a shuffle from a node that is only slow."""
+    node_stripes, verified = attempt.plan.node_stripes, attempt.delivery.holdings.verified
+    if stripe.is_staged:
+        # The reservation has room for another node's staged rows, but a loss may need that.
+        held = (s for s in node_stripes[helper] if attempt.get_status(helper).get_row_count(s))
+        taken = (s for s in {*held, *queue, stripe} if s.is_staged and s.holders[0] != helper)
+        report = attempt.nodes.reports.get(helper)
+        free_bytes = report.capacity.available_bytes if report else 0
+        return sum(each.stored_bytes for each in taken) <= free_bytes
+    if attempt.record.partitioning and attempt.record.partitioning.nodes:
+        # The result is colocated from its commit on.
+        return False
+    # An owner that is late because its partitions are large keeps them.
+    owner = stripe.holders[0]
+    owned = [s for s in node_stripes[owner] if s.is_staged and s.holders[0] == owner]
+    moved = [s for s in owned if s.start in verified and owner not in verified[s.start].nodes]
+    return len(moved) > _SLOW_STAGING_SHARE * len(owned)
 
 
 def _has_lost_source(attempt: Attempt, node: int, other_node: int) -> bool:

@@ -35,6 +35,10 @@ def locate_partitions(
         row_counts = Counter({shards[0].node: 0})
         for extent in (extent for shard in shards for extent in load_manifest(context, shard)):
             row_counts.update(dict.fromkeys(extent.holders, extent.row_count))
+        owner = shards[0].node
+        if shards[0].copy_count < request.node_count and context.directory.is_alive(owner):
+            # Other nodes may have built a slow owner's partition, which it is still copying.
+            row_counts[owner] = sum(shard.row_count for shard in shards)
         return tuple(node for node, _ in row_counts.most_common(request.node_count))
 
     with ThreadPoolExecutor(_THREAD_COUNT, "locate") as pool:
