@@ -1,8 +1,11 @@
 # KP1, KP2: a slow node and wide keys in a pull that partitions or sorts
 
-- **KP1:** A plain pull gives a slow receiver's stripes to other nodes. A partitioned one does not, so it
-  runs at the speed of its slowest node. `python -m tests.transfer.simulation --trace 7835 --shuffle`,
-  and seed 12321, are still progressing at the simulation's limit of 90 s.
-- **KP2:** The plan takes each partition's size from a sample of the keys and the mean size of a row. If
-  some keys have much larger rows, the exact sizes after staging can exceed it. The partitions are then
-  reassigned, or the pull is refused, after rows have moved. Nothing is published or leaked.
+Both are narrower than they were. [The protocol's entry](../shuffle-protocol.md) has the fixes.
+
+- **KP1:** Helpers take a slow node's staged stripes only into free memory, because their reservation
+  must stay available for a loss. `python -m tests.transfer.simulation --trace 12321 --shuffle` has full
+  nodes, and is still progressing at the simulation's limit of 90 s. A node's buckets move only if it was
+  already slow while staging: its rate of sorting is too coarse to tell a slow node from a large partition.
+- **KP2:** The sample has each row's size, but is uniform over rows. If a few huge rows share a key, it
+  misses them. The partitions are then reassigned, or the pull is refused, after rows have moved. Nothing
+  is published or leaked. A second sample, of every n-th byte of text, would find such rows.

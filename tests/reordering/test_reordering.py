@@ -102,7 +102,8 @@ def sample_buckets(batches, order, stride, samples_per_bucket):
         ranks.append(start + rows)
         start += len(batch)
     keys = pa.Table.from_batches(samples).select(order.key_indices)
-    return choose_buckets(keys, np.concatenate(ranks), schema, order, samples_per_bucket)
+    buckets, rows = choose_buckets(keys, np.concatenate(ranks), schema, order, samples_per_bucket)
+    return buckets, np.bincount(rows, minlength=len(buckets.partitions))
 
 
 def reorder_batches(batches, order, buckets, extents_per_split=2):

@@ -359,16 +359,45 @@ def test_nodes_balance_by_bytes_if_row_sizes_depend_on_the_key(clusters):
     assert max(sizes.values()) < 0.5 * sizes.total()
 
 
-def test_partition_of_large_rows_fails_once_it_is_measured():
+@pytest.fixture(scope="module")
+def refusals():
+    """Return the plan and the status of two pulls whose largest partition fits on no node."""
+    table = build_uneven_rows(range(8))
+    data = pc.if_else(np.arange(len(table)) % 7 == 0, None, table["data"])
+    tables = {"common": pa.table({"key": pc.less(table["key"], 8), "data": data})}
+    random, is_large = np.random.default_rng(6), np.arange(2_000_000) % 20_000 == 0
+    values = pa.array([random.bytes(330_000) for _ in range(100)] + [b""])
+    data = values.take(np.where(is_large, is_large.cumsum() - 1, 100))
+    keys = np.where(is_large, -1, np.arange(len(is_large)) % 1000)
+    tables["rare"], results = pa.table({"key": keys, "data": data}), {}
     with shardwire.LocalPlatform({"mother": 4, "lab": 6}, node_memory_bytes=32 << 20) as platform:
-        table = build_uneven_rows(range(8))
-        table = table.append_column("is_large", pc.less(table["key"], 8))
-        platform.connect("mother").write("readings", table, replicas=1)
-        lab = platform.connect("lab")
-        transfer = lab.pull("mother", "readings", partition_by=["is_large"], replicas=1)
+        lab, options = platform.connect("lab"), {"partition_by": ["key"], "replicas": 1}
+        for name, table in tables.items():
+            platform.connect("mother").write(name, table, replicas=1)
+            plan, transfer = (
+                lab.plan_pull("mother", name, **options),
+                lab.pull("mother", name, **options),
+            )
+            with pytest.raises(shardwire.InsufficientMemoryError, match="largest partition has"):
+                transfer.wait(30)
+            results[name] = plan, transfer.last_status
+    return results
 
-        with pytest.raises(shardwire.InsufficientMemoryError, match="larger rows than others"):
-            transfer.wait(30)
+
+KP2 = pytest.mark.xfail(raises=AssertionError, strict=True, reason="KP2: the sample misses them")
+
+
+@pytest.mark.parametrize("name", ["common", pytest.param("rare", marks=KP2)])
+def test_partition_of_large_rows_is_refused_before_rows_move(refusals, name):
+    plan, status = refusals[name]
+
+    assert not plan.fits
+    assert plan.largest_partition_bytes == pytest.approx(30e6, rel=0.15)
+    assert status.wire_bytes == 0
+
+
+def test_partition_of_rare_large_rows_fails_once_it_is_measured(refusals):
+    assert "larger rows than others" in refusals["rare"][1].error
 
 
 def test_colocation_needs_a_grant_on_the_other_array(clusters):

@@ -1,13 +1,22 @@
-"""The kernel that summarizes columns, to estimate their size in another row order.
+"""The kernels that summarize columns, to estimate their size in another row order.
 
-It reads headers and small dictionaries. Blocks are not verified, so every access is checked.
+They read headers, dictionaries and a few values. Blocks are not verified, so every access
+is checked.
 """
 
 import numpy as np
 
-from shardwire.encoding.bits import INT64_MAX, PADDING_BYTES, borrow_unaligned, shift_right
+from shardwire.encoding.bits import (
+    INT64_MAX,
+    PADDING_BYTES,
+    allocate_words,
+    borrow_unaligned,
+    count_set_bits,
+    make_mask,
+    shift_right,
+)
 from shardwire.encoding.filtering.hashing import mix_word
-from shardwire.encoding.jit import Words, Words2D, kernel, subroutine
+from shardwire.encoding.jit import Indices, Words, Words2D, expanded_subroutine, kernel, subroutine
 from shardwire.encoding.layout import (
     EXCEPTIONS,
     FLAGS,
@@ -23,12 +32,15 @@ from shardwire.encoding.layout import (
     SUFFIX_TEXT,
     TEXT_BYTES,
     VALUE_BITS,
+    VALUES,
     count_limbs,
     get_stream,
 )
+from shardwire.encoding.nulls import get_validity
+from shardwire.encoding.packing import SCRATCH_WORDS
 from shardwire.encoding.permutation import bound_values, get_number_format
 from shardwire.encoding.prefixes import _hash_span
-from shardwire.encoding.streams import COUNT, STEP, WIDTH, get_data, read_stream
+from shardwire.encoding.streams import COUNT, STEP, WIDTH, get_data, read_stream, take_values
 from shardwire.encoding.tables import BlockTable, get_block
 from shardwire.encoding.validation import find_structural_defect
 
@@ -96,6 +108,55 @@ def _add_blocks(table: BlockTable, fields: Words2D) -> None:
                 for limb in range(count_limbs(block[VALUE_BITS])):
                     low, high = bound_values(block, limb)
                     _add_range(fields, column, LIMB_PAIRS + 2 * limb, low, high)
+
+
+@expanded_subroutine
+def _locate_values(block: Words, rows: Indices, slots: Indices, indices: Indices) -> int:
+    """Write the slot in rows and the value index of each row that is not null, and count them."""
+    bitmap, word_index, rank, count = get_validity(block), 0, 0, 0
+    for slot in range(len(rows)):
+        row = rows[slot]
+        slots[count], indices[count] = slot, row
+        if row >= block[ROW_COUNT] or block[NULL_COUNT] == 0:
+            count += row < block[ROW_COUNT]
+        elif row >> 6 < len(bitmap):
+            while word_index < row >> 6:
+                word_index, rank = word_index + 1, rank + count_set_bits(bitmap[word_index])
+            indices[count] = rank + count_set_bits(bitmap[word_index] & make_mask(row & 63))
+            count += bitmap[word_index] >> (row & 63) & 1
+    return count
+
+
+@kernel
+def add_text_sizes(table: BlockTable, extent: int, rows: Indices, sizes: Words) -> None:
+    """Add to sizes what the strings of an extent's sorted rows store.
+
+    That is their suffixes, and a share of each dictionary in proportion to their prefixes.
+    """
+    scratch, values = allocate_words(SCRATCH_WORDS), allocate_words(len(rows))
+    slots, all_indices = np.empty(len(rows), np.int32), np.empty(len(rows), np.int32)
+    for column in range(table.entries.shape[1]):
+        block = get_block(table, extent, column)
+        if len(block) <= ROW_COUNT or block[KIND] != STRING:
+            continue
+        if find_structural_defect(block, block[ROW_COUNT]):
+            continue
+        indices = all_indices[: _locate_values(block, rows, slots, all_indices)]
+        entry_bytes = get_stream(block, PREFIX_TEXT)[COUNT]
+        prefix_bytes = block[TEXT_BYTES] - get_stream(block, SUFFIX_TEXT)[COUNT]
+        if entry_bytes > block[ROW_COUNT] and prefix_bytes > 0:
+            offsets = read_stream(get_stream(block, PREFIX_OFFSETS))
+            take_values(get_stream(block, VALUES), indices, values, scratch)
+            for index in range(len(indices)):
+                code = values[index]
+                if code >= 0 and code + 1 < len(offsets):
+                    length = offsets[code + 1] - offsets[code]
+                    sizes[slots[index]] += int(length * (entry_bytes / prefix_bytes))
+        for sign in (-1, 1):
+            take_values(get_stream(block, SUFFIX_OFFSETS), indices, values, scratch)
+            for index in range(len(indices)):
+                sizes[slots[index]] += sign * values[index]
+                indices[index] += 1
 
 
 def summarize_blocks(table: BlockTable) -> Words2D:

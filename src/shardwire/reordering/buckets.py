@@ -36,8 +36,8 @@ class Buckets(Struct, frozen=True, array_like=True):
 
 def choose_buckets(
     keys: pa.Table, ranks: Words, schema: pa.Schema, order: RowOrder, samples_per_bucket: float
-) -> tuple[Buckets, Words]:
-    """Cut each partition into buckets with equal shares of a sample. Also returns those shares.
+) -> tuple[Buckets, Indices]:
+    """Cut each partition into buckets with equal shares of a sample. Also returns each row's.
 
     `keys` has the columns `order.key_indices` of the sampled rows, and `ranks` their ranks.
     """
@@ -62,8 +62,7 @@ def choose_buckets(
         arrays = [pa.array(partitions), *sorted_columns, pa.array(ranks)]
         boundaries = _encode_boundaries(_take_sorted(arrays, order, cuts[indices > 0]), order)
     buckets = Buckets(boundaries, tuple(bucket_partitions.tolist()))
-    assigned = assign_buckets(columns, ranks, order, buckets)
-    return buckets, np.bincount(assigned, minlength=len(bucket_partitions))
+    return buckets, assign_buckets(columns, ranks, order, buckets)
 
 
 def assign_buckets(

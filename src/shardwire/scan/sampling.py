@@ -2,13 +2,15 @@
 
 The sample has one row from each stratum of `stride` slice ranks. Which one depends on the ranks
 alone, so it is the same on every holder and for every division into extents. Only the blocks of
-the sampled columns are read. Of the others, the headers show how much reordering can enlarge them.
+the sampled columns are read. Of the others, the headers show how much reordering can enlarge them,
+and the offsets of strings which keys have large rows.
 """
 
 from collections.abc import Iterable
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from shardwire.encoding import (
     ALL_ROWS,
@@ -21,6 +23,7 @@ from shardwire.encoding import (
 from shardwire.encoding.bitmaps import build_bitmap, count_bitmap_words
 from shardwire.encoding.jit import Words
 from shardwire.encoding.pieces import resolve_ranges
+from shardwire.encoding.summaries import add_text_sizes
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import check_limit
 from shardwire.reordering import ColumnSummary, merge_summaries, summarize_columns
@@ -50,8 +53,9 @@ class SampleRequest(Struct, frozen=True):
 
 
 class SamplePart(Struct, frozen=True, array_like=True):
-    # An int64 for each row.
+    # An int64 for each row: its rank, and the stored bytes of its strings.
     ranks: bytes
+    text_sizes: bytes
     blocks: tuple[bytes, ...]
 
 
@@ -175,7 +179,10 @@ def _sample_lease(
 ) -> tuple[SamplePart, ColumnSummary]:
     ranks = [list_sample_ranks(start, stop, stride) for start, stop in bounds]
     positions = [each - start for each, (start, _) in zip(ranks, bounds, strict=True)]
-    selections = _thin_selections(lease.select_rows(), positions)
+    rows = _locate_rows(selections := lease.select_rows(), positions)
+    bitmaps = list(map(build_bitmap, rows, selections.row_counts.tolist()))
+    offsets = np.cumsum([0, *map(len, bitmaps[:-1])], dtype=np.int64)
+    selections = Selections(np.concatenate(bitmaps), offsets, selections.row_counts)
     leased_indices = compile_projection(lease.outputs, lease.schema).input_indices
 
     def take_columns(indices: Iterable[int]) -> BlockTable:
@@ -188,13 +195,16 @@ def _sample_lease(
     pieces = projection.project_pieces(table, selections, resolve_ranges(table, selections, None))
     blocks = [block.tobytes() for block in list_blocks(gather_extent(*pieces), 0)]
     stored_indices = [output for output in lease.outputs if isinstance(output, int)]
-    summary = summarize_columns(take_columns(stored_indices)) if stored_indices else ColumnSummary()
-    return SamplePart(np.concatenate(ranks).tobytes(), tuple(blocks)), summary
+    stored, sizes = take_columns(stored_indices), [np.zeros(len(each), np.int64) for each in rows]
+    for extent, arguments in enumerate(zip(rows, sizes, strict=True)):
+        add_text_sizes(stored, extent, *arguments)
+    part = SamplePart(np.concatenate(ranks).tobytes(), np.concatenate(sizes).tobytes(), (*blocks,))
+    return part, summarize_columns(stored) if stored_indices else ColumnSummary()
 
 
-def _thin_selections(selections: Selections, positions: list[Words]) -> Selections:
-    """Keep, of each extent's selected rows, those at its `positions`."""
-    bitmaps = []
+def _locate_rows(selections: Selections, positions: list[Words]) -> list[NDArray[np.int32]]:
+    """Return, of each extent's selected rows, those at its `positions`."""
+    located = []
     for offset, row_count, kept in zip(
         selections.offsets.tolist(), selections.row_counts.tolist(), positions, strict=True
     ):
@@ -202,6 +212,5 @@ def _thin_selections(selections: Selections, positions: list[Words]) -> Selectio
         if offset != ALL_ROWS:
             words = selections.words[offset : offset + count_bitmap_words(row_count)]
             rows = list_set_bits(words.view(np.uint8), row_count)[kept]
-        bitmaps.append(build_bitmap(rows, row_count))
-    offsets = np.cumsum([0, *map(len, bitmaps[:-1])], dtype=np.int64)
-    return Selections(np.concatenate(bitmaps), offsets, selections.row_counts)
+        located.append(rows)
+    return located

@@ -92,7 +92,10 @@ def create_planner(
         max((stripe.row_count for stripe in list_stripes(parts)), default=1),
     )
     task_row_count = int(min(max(batch_row_count, max_row_counts.max()), total.row_count))
-    task_bytes, key_bytes = int(task_row_count * row_bytes), int(task_row_count * sample.key_bytes)
+    factors = np.array(sample.size_factors or 1.0)
+    sizes = max_row_counts * row_bytes * factors + extent_bytes * (max_row_counts > 0)
+    task_bytes = int(max(task_row_count * row_bytes, (row_counts * row_bytes * factors).max()))
+    key_bytes = int(task_row_count * sample.key_bytes)
     plan = ShufflePlan(
         order=sample.order,
         buckets=sample.buckets,
@@ -108,8 +111,8 @@ def create_planner(
         size = int(stripe.row_count * row_bytes) + fragment_count * extent_bytes + MARGIN_BYTES
         return replace(stripe, stored_bytes=max(stripe.stored_bytes, size), is_staged=True)
 
-    sizes = max_row_counts * row_bytes + extent_bytes * (max_row_counts > 0)
-    estimates = BucketEstimates(row_counts, row_counts, sizes)
+    costs = row_counts * factors if spec.partition == "bytes" else row_counts
+    estimates = BucketEstimates(row_counts, costs, sizes)
     staged = map_stripes(parts, stage_stripe)
     return ShufflePlanner(plan, staged, estimates, members, usable_nodes, spec, replicas)
 
@@ -117,7 +120,7 @@ def create_planner(
 def correct_estimates(
     plan: ShufflePlan, parts: Parts, measured: BucketSizes, spec: SliceSpec
 ) -> tuple[ShufflePlan, BucketEstimates] | None:
-    """A sample counts only rows. Return None unless an owner's rows are much larger than others."""
+    """A sample can miss large rows. Return None unless an owner's are much larger than others."""
     row_counts, sizes = np.array(measured.row_counts, float), np.array(measured.stored_bytes, float)
     expected = row_counts * plan.row_bytes
     # The fragments give the proportions. Their headers make their total larger than the result's.

@@ -11,6 +11,7 @@ from shardwire.arrays.placement import is_writable
 from shardwire.context import ControlContext
 from shardwire.encoding import decode_batches, get_logical_bytes, validate_blocks
 from shardwire.encoding.arrow import get_format
+from shardwire.encoding.jit import Indices, Words
 from shardwire.encoding.layout import STRING
 from shardwire.errors import CorruptDataError
 from shardwire.maintenance.jobs import run_job
@@ -51,6 +52,8 @@ _BUCKET_COUNT_RANGE = (256, 2048)
 _MIN_SAMPLE_ROW_COUNT, _SAMPLES_PER_BUCKET = 1 << 15, 96
 _MAX_SAMPLE_BYTES = 32 << 20
 _BUCKETS_PER_WEIGHT = 16
+# A bucket has larger rows if they exceed the mean by this many standard errors and this share.
+_ERROR_COUNT, _MIN_EXCESS_SHARE = 3, 0.1
 
 
 def choose_bucket_row_count(total: Size, column_count: int, multiple: int) -> int:
@@ -103,7 +106,8 @@ async def fetch_sample(
 def evaluate_sample(request: SliceSampleRequest) -> SliceSample:
     schema, order, samples = deserialize_schema(request.schema), request.order, request.samples
     parts = [part for each in samples for part in each.parts]
-    buckets, sample_counts = _cut_buckets(request, parts)
+    buckets, assigned, text_sizes = _cut_buckets(request, parts)
+    sample_counts = tuple(np.bincount(assigned, minlength=len(buckets.partitions)).tolist())
     # Each extent has its own dictionaries, so the rows of small buckets are larger.
     extent_row_count = request.row_count / max(1, sum(map(bool, sample_counts)))
     summary = merge_summaries(each.summary for each in samples)
@@ -113,12 +117,33 @@ def evaluate_sample(request: SliceSampleRequest) -> SliceSample:
     sizes = (request.stride, request.bucket_row_count, row_bytes, len(schema))
     blocks = (np.frombuffer(block, np.uint8) for part in parts for block in part.blocks)
     key_bytes = sum(map(get_logical_bytes, blocks)) / max(sum(sample_counts), 1)
-    return SliceSample(order, buckets, sample_counts, *sizes, key_bytes)
+    factors = estimate_size_factors(assigned, text_sizes, row_bytes, request.stride, sample_counts)
+    return SliceSample(order, buckets, sample_counts, *sizes, key_bytes, factors)
+
+
+def estimate_size_factors(
+    buckets: Indices, text_sizes: Words, row_bytes: float, stride: int, counts: Sequence[int]
+) -> tuple[float, ...]:
+    """Return SliceSample.size_factors, given each sampled row's bucket and size.
+
+    A few large rows in the sample say little about their bucket, so most buckets get the mean.
+    """
+    sizes, divisors = text_sizes.clip(0).astype(float), np.maximum(counts, 1)
+    means = np.bincount(buckets, sizes, len(counts)) / divisors
+    errors = np.sqrt(np.bincount(buckets, sizes**2, len(counts)) * (1 - 1 / stride)) / divisors
+    mean = sizes.sum() / max(1, len(sizes))
+    is_large = means - _ERROR_COUNT * errors > mean + _MIN_EXCESS_SHARE * row_bytes
+    if not is_large.any():
+        return ()
+    means[~is_large] = sizes[~is_large[buckets]].mean()
+    means += max(row_bytes - mean, 1)
+    return tuple((means / np.average(means, weights=counts)).tolist())
 
 
 def _cut_buckets(
     request: SliceSampleRequest, parts: list[SamplePart]
-) -> tuple[Buckets, tuple[int, ...]]:
+) -> tuple[Buckets, Indices, Words]:
+    """Also return each sampled row's bucket and text size."""
     schema, order = deserialize_schema(request.schema), request.order
     key_schema, batches = pa.schema(map(schema.field, order.key_indices)), []
     # Rows can then be taken from any parts, whose dictionaries differ.
@@ -139,5 +164,5 @@ def _cut_buckets(
     keys = pa.Table.from_batches(batches, plain_schema).take(positions)
     # The last stratum is partial, and its row must not begin a further bucket.
     samples_per_bucket = request.bucket_row_count / request.stride + (request.stride > 1)
-    buckets, sample_counts = choose_buckets(keys, ranks, schema, order, samples_per_bucket)
-    return buckets, tuple(sample_counts.tolist())
+    text_sizes = np.frombuffer(b"".join(part.text_sizes for part in parts), np.int64)
+    return *choose_buckets(keys, ranks, schema, order, samples_per_bucket), text_sizes[positions]
