@@ -10,6 +10,7 @@ import shardwire
 from shardwire.cli.main import main
 from shardwire.client import array_creation, transfers
 from shardwire.sample_data import generate_events
+from tests.transfer.support import throttle_transfers
 
 EVENTS = pa.table(generate_events(3, 0, 300_000))
 PULLED_QUERIES = [
@@ -168,6 +169,43 @@ def test_query_runs_again_if_the_holder_of_its_result_fails(platform, client, mo
         assert_same_rows(client.read("result").read_all(), client.query(WRITTEN_QUERIES[0]))
     finally:
         holders[0].start()
+
+
+@pytest.mark.parametrize("sql", [PULLED_QUERIES[1], WRITTEN_QUERIES[0]])
+def test_if_version_replaces_only_that_version(client, sql):
+    client.write("result", {"id": [1]})
+    options = {"mode": "replace", "if_version": client.describe("result").version}
+
+    assert client.create_array("result", sql, **options) == client.query(sql).num_rows
+    version = client.describe("result").version
+    with pytest.raises(shardwire.VersionChangedError, match=version):
+        client.create_array("result", sql, **options)
+    with pytest.raises(shardwire.InvalidRequestError, match="if_version needs mode"):
+        client.create_array("other", sql, if_version=version)
+
+    assert client.describe("result").version == version
+
+
+def test_if_version_keeps_an_append_made_during_the_pull(client, monkeypatch):
+    client.write("result", {"id": [1]})
+    version, pull = client.describe("result").version, client.pull
+
+    def pull_and_append(*arguments, **options):
+        with throttle_transfers(client, node_mbit=1):
+            transfer = pull(*arguments, **options)
+            client.write("result", {"id": [2]}, mode="append")
+        return transfer
+
+    monkeypatch.setattr(client, "pull", pull_and_append)
+
+    with pytest.raises(shardwire.VersionChangedError, match=version):
+        client.create_array("result", PULLED_QUERIES[0], mode="replace", if_version=version)
+
+    assert client.read("result").read_all()["id"].to_pylist() == [1, 2]
+    with pytest.raises(shardwire.VersionChangedError, match=version):
+        pull("lab", "events", name="result", replace=True, if_version=version)
+    with pytest.raises(shardwire.InvalidRequestError, match="if_version needs replace=True"):
+        pull("lab", "events", name="other", if_version=version)
 
 
 def test_timeout_applies_to_a_pulled_query(client):

@@ -52,13 +52,15 @@ def register_commands(commands: Commands) -> None:
     create.add_argument("--mode", choices=["create", "replace", "append"], default="create")
     create.add_argument("--replicas", type=int, help="default: 2")
     add_order_options(create)
+    add_if_version_option(create)
     drop = add_command(commands, "drop", drop_array, "remove an array")
     drop.add_argument("name", help="array name")
     add_if_version_option(drop)
 
 
 def create_array(arguments: argparse.Namespace) -> None:
-    options = {n: getattr(arguments, n) for n in ("mode", "replicas", "partition_by", "sort_by")}
+    names = ("mode", "replicas", "partition_by", "sort_by", "if_version")
+    options = {name: getattr(arguments, name) for name in names}
     with open_client(arguments) as client:
         row_count = client.create_array(arguments.name, arguments.sql, **options)
     result = {"name": arguments.name, "row_count": row_count}

@@ -14,6 +14,7 @@ from shardwire.cli.command import (
 )
 from shardwire.cli.output import format_bytes, format_table, print_result
 from shardwire.cli.selection import add_selection_options, read_selection_options
+from shardwire.cli.versions import add_if_version_option
 from shardwire.client.transfers import Transfer
 from shardwire.display import format_sections
 from shardwire.errors import InsufficientMemoryError, ShardwireError
@@ -60,6 +61,7 @@ def _add_pull_options(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--replicas", type=int, help="number of copies (default: 2)")
     parser.add_argument("--replace", action="store_true", help="replace an existing array")
+    add_if_version_option(parser)
     _add_transfer_options(parser, has_dry_run=True)
 
 
@@ -107,7 +109,8 @@ def pull_slice(arguments: argparse.Namespace) -> None:
             if not plan.fits:
                 raise InsufficientMemoryError(f"the slice does not fit on {client.cluster!r}")
             return
-        _run_transfer(arguments, partial(client.pull, **options, replace=arguments.replace))
+        options |= {"replace": arguments.replace, "if_version": arguments.if_version}
+        _run_transfer(arguments, partial(client.pull, **options))
 
 
 def refresh_slice(arguments: argparse.Namespace) -> None:

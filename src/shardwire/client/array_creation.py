@@ -15,6 +15,7 @@ from shardwire.errors import (
     ShardwireError,
     StatementTimeoutError,
     TransferFailedError,
+    VersionChangedError,
 )
 from shardwire.query import messages
 from shardwire.query.row_queries import compile_row_query
@@ -39,6 +40,7 @@ class ArrayCreation:
         sql: str,
         mode: WriteMode,
         replicas: int | None,
+        if_version: str | None,
         partition_by: tuple[str, ...] | None,
         sort_by: SortBy | None,
     ) -> None:
@@ -49,6 +51,7 @@ class ArrayCreation:
         self._sql = sql
         self._mode = mode
         self._replicas = replicas
+        self._if_version = if_version
         self._partition_by = partition_by
         self._sort_by = sort_by
 
@@ -63,7 +66,7 @@ class ArrayCreation:
 
     def _run_statement(self, client: Client, timeout: float, deadline: float | None) -> int:
         array = get_array_name(parse_select(self._sql))
-        check_write(self._session, self._name, self._mode, self._replicas, None)
+        check_write(self._session, self._name, self._mode, self._replicas, self._if_version)
         # The query is resolved against the schema of the version that it reads.
         with client.pin_version(array) as source:
             query = compile_row_query(self._sql, source.schema)
@@ -85,14 +88,16 @@ class ArrayCreation:
                 sort_by=sort_by or self._sort_by,
                 replicas=self._replicas,
                 replace=self._mode == "replace",
+                if_version=self._if_version,
                 deadline=deadline,
             )
         try:
             # Like a write, return only with all copies.
             return transfer.wait(replicated=True).row_count
         except TransferFailedError as error:
-            if transfer.last_status.error_type == EvaluationError.__name__:
-                raise EvaluationError(str(error)) from None
+            for error_type in (EvaluationError, VersionChangedError):
+                if transfer.last_status.error_type == error_type.__name__:
+                    raise error_type(str(error)) from None
             raise
         except DataUnavailableError as error:
             # Any other error would say that the call had no effect.
@@ -109,7 +114,8 @@ class ArrayCreation:
         reference = run_query(session, query)
         assert reference.holder is not None
         schema = deserialize_schema(reference.data)
-        with open_write(session, self._name, schema, self._mode, self._replicas, None) as write:
+        options = (self._mode, self._replicas, self._if_version)
+        with open_write(session, self._name, schema, *options) as write:
             plan = write.plan
             request = messages.StageResultRequest(
                 reference.result_id,

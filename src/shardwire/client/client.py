@@ -84,18 +84,19 @@ class Client(
         replicas: int | None = None,
         partition_by: Sequence[str] | None = None,
         sort_by: Sequence[str | tuple[str, str]] | None = None,
+        if_version: str | None = None,
         timeout: float | None = None,
     ) -> int:
         """Atomically publish the result of a SELECT, and return its row count.
 
-        No row passes through the client. `mode` and `replicas` are those of `write`, `partition_by`
-        and `sort_by` those of `pull`, and `timeout` is that of `query`.
+        No row passes through the client. `mode`, `replicas` and `if_version` are those of `write`,
+        `partition_by` and `sort_by` those of `pull`, and `timeout` is that of `query`.
         """
         check_fork_imports()
         from shardwire.client.array_creation import ArrayCreation
 
         sql, order = convert_argument("sql", sql, str), convert_order(partition_by, sort_by)
-        creation = ArrayCreation(self._session, name, sql, mode, replicas, *order)
+        creation = ArrayCreation(self._session, name, sql, mode, replicas, if_version, *order)
         seconds = self._resolve_timeout(timeout)
         return creation.publish_result(self, seconds, None if timeout is None else seconds)
 

@@ -139,6 +139,7 @@ class TransferCommands:
         partition: str | Sequence[float] = "bytes",
         replicas: int | None = None,
         replace: bool = False,
+        if_version: str | None = None,
         transfer_id: str | None = None,
         stall_timeout: float = 60,
         deadline: float | None = None,
@@ -147,7 +148,8 @@ class TransferCommands:
 
         Repeating the call with the same transfer_id joins the transfer, or retries a failed one
         on its original snapshot. Weights in `partition` divide the rows. `read` describes the
-        arguments that select the version, columns and rows.
+        arguments that select the version, columns and rows. With `replace`, `if_version` names the
+        only version that the result may replace.
 
         Rows with equal values in the output columns `partition_by` are in one partition. With
         `colocate_with`, the partitions have the count and the nodes of that array's. `sort_by`
@@ -170,7 +172,7 @@ class TransferCommands:
             version,
         )
         spec = _add_order(spec, partition_by, partition_count, colocate_with, sort_by)
-        request = _build_request(spec, transfer_id, stall_timeout, deadline)
+        request = _build_request(spec, transfer_id, stall_timeout, deadline, if_version)
         return self._start_pull(request, stage_keys)
 
     def refresh(
@@ -364,7 +366,11 @@ def _require_success(status: TransferStatus, replicated: bool = False) -> Transf
 
 
 def _build_request(
-    spec: SliceSpec, transfer_id: str | None, stall_timeout: float, deadline: float | None
+    spec: SliceSpec,
+    transfer_id: str | None,
+    stall_timeout: float,
+    deadline: float | None,
+    if_version: str | None = None,
 ) -> messages.PullRequest:
     return build_message(
         messages.PullRequest,
@@ -373,6 +379,7 @@ def _build_request(
         stall_timeout=stall_timeout,
         deadline=deadline,
         call_id=generate_id(),
+        if_version=if_version,
     )
 
 

@@ -142,6 +142,7 @@ class PullRequest(Struct, frozen=True, kw_only=True):
     has_joined: bool = False
     # Set for a refresh, which replaces only the unchanged result of this pull or of `spec`.
     refreshed_spec: SliceSpec | None = None
+    if_version: VersionName | None = None
 
 
 class StoredPullRequest(Struct, frozen=True):

@@ -75,6 +75,8 @@ class TransferRecord(Struct, frozen=True, kw_only=True):
     weighted_nodes: tuple[int, ...] = ()
     # For a refresh, hash_spec of the pulls whose results it may replace.
     base_hashes: tuple[int, ...] = ()
+    # If set, the only version that the commit may replace.
+    if_version: str | None = None
     # The catalog's revision before the snapshot was pinned. It orders replacing pulls.
     start_revision: int = 0
     # Snapshot.revision at acceptance. It orders the pulls from one epoch of a source exactly.

@@ -8,8 +8,9 @@ from contextlib import suppress
 from msgspec.structs import asdict, replace
 
 from shardwire.arrays.access import authorize_array, load_current_version
+from shardwire.arrays.commit import check_version
 from shardwire.arrays.placement import resolve_replicas
-from shardwire.arrays.records import get_array_key
+from shardwire.arrays.records import get_array_key, load_array
 from shardwire.catalog import Transaction, encode_record
 from shardwire.catalog.backend import ABSENT
 from shardwire.catalog.serialization import encode_compressed_record
@@ -26,6 +27,7 @@ from shardwire.errors import (
     PermissionDeniedError,
     StaleEpochError,
     TransferConflictError,
+    VersionChangedError,
     VersionMismatchError,
 )
 from shardwire.limits import (
@@ -98,6 +100,8 @@ class TransferService:
         validate_name("transfer", request.transfer_id)
         _validate_seconds("stall_timeout", request.stall_timeout)
         _validate_seconds("deadline", request.deadline)
+        if request.if_version is not None and not spec.replace:
+            raise InvalidRequestError("if_version needs replace=True")
         if not request.has_joined and (record := await self._start_if_new(request, caller)):
             return await self._wait_for_acceptance(record)
         while True:
@@ -300,7 +304,7 @@ class TransferService:
         conditions = Transaction(expected) | await fence_earlier_attempts(self._context.catalog)
         try:
             return await self._start_attempt(request, caller, None, conditions)
-        except (StaleEpochError, InvalidRequestError, ArrayNotFoundError):
+        except (StaleEpochError, InvalidRequestError, ArrayNotFoundError, VersionChangedError):
             return None
 
     async def _start_attempt(
@@ -312,6 +316,9 @@ class TransferService:
     ) -> TransferRecord:
         context, spec = self._context, request.spec
         record = self._build_record(request, caller, previous)
+        if request.if_version is not None:
+            current = (await load_array(context.catalog, spec.name)).version
+            check_version(spec.name, current, request.if_version)
         partitioning = await resolve_partitioning(context, spec, caller, bool(record.base_hashes))
         record = replace(record, partitioning=partitioning)
         if previous is None:
@@ -376,6 +383,7 @@ class TransferService:
             snapshot_id=previous.snapshot_id if previous else None,
             stall_timeout=request.stall_timeout,
             deadline=request.deadline,
+            if_version=request.if_version,
             base_hashes=earlier_hashes or tuple(map(hash_spec, base_specs)),
             replicas=self._resolve_placement(request.spec, nodes),
             weighted_nodes=() if isinstance(request.spec.partition, str) else nodes,

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from shardwire.arrays.commit import check_version
 from shardwire.arrays.ordering import build_ordering
 from shardwire.arrays.pins import list_pins
 from shardwire.arrays.records import (
@@ -201,6 +202,7 @@ class Executor:
             state = await load_array(catalog, name) if self._spec.replace else ArrayState(name)
             if record.base_hashes:
                 check_refresh_base(record, state.version)
+            check_version(name, state.version, record.if_version)
             return build_publish(state, version) | await self._load_fence(command, version, ())
         is_changed = command.shards or command.previous.is_replicating != record.is_replicating
         if not is_changed or not (loaded := await load_version(catalog, name, record.intent_id)):
