@@ -82,5 +82,30 @@ row with 17 nodes on five shared cores:
 | Owner lost, before | 92 | 108 | 201 | 6.4 |
 | Owner lost, after | 20 | 52, 58 | 100, 112 | 10.7, 11.2 |
 
-Sending the shard's second holders one share each from the coordinator would need no leader. It was not
-built: the coordinator cannot tell a point query from a large one without the manifest.
+## Shares for a hot shard
+
+That was measured without the GIL. With it, the same four aggregates a second [collapsed again](where-time-goes.md):
+the owner's worker used 1.1 cores, while four of its cores were idle. It drove its own tasks, sent every remote batch,
+and merged all states, for every caller.
+
+The coordinator cannot tell a point query from a large one without the manifest. So it still asks the leader,
+which now declines a scan that it would have had to spread. The coordinator then sends shares, counted from each
+extent's last holder. That costs one round trip, and moves the merge to the caller's node.
+
+Seventeen machines with 8 cores, 0.5 TB of `meters`. Open-loop aggregates of the newest 5%, which one node owns, beside
+as many `LIMIT 20` queries and a full scan every 3 s. One run of 12 s each, with a time limit of 10 s, and
+answers that were not checked. The first row was measured second.
+
+| Variant | Idle, s | 4 a second: p50, p99 | 8 a second | 12 a second |
+|---|---|---|---|---|
+| Leaders | 0.43 to 0.46 | 45 of 48 fail | All fail | |
+| Shares | 0.25 to 0.38 | 0.35, 1.81 | 28 of 96 fail | |
+| Also full-length first tasks, and no offer accepted while other queries wait | 0.28 to 0.80, just after a restart | 0.27, 0.74 | 0.26, 0.96 | 41 of 144 fail |
+
+The last two changes were not measured apart. Before them, a share of 160 ms ran as about 24 tasks, each of which costs
+the worker about 2 ms, not the 0.5 ms that I had assumed. The holders' workers used 30 to 70% of a core for 1.7 cores of
+scans. They now use 25 to 55% for 2.6 cores. On [17 local nodes](experiments/hot_shard.py) shares alone cut the owner's
+worker from 39 to 5 ms a query, and raised the coordinator's from 17 to 35 ms.
+
+What stands in the way: at 12 a second the owner's worker is saturated again (110%) with 1.4 cores of scans, probably by the
+holders' offers. A task is at most 32 ms long, so by calculation one worker cannot drive more than about 16 cores of scans.

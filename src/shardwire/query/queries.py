@@ -49,6 +49,8 @@ _BATCH_TTL_SECONDS = 30.0
 _MAX_LOOP_BYTES = 32 << 10
 # A LIMIT without ORDER BY scans one extent, and then this many times more in each round.
 _LIMIT_GROWTH = 8
+# A share has no idle holders to leave batches for, so its first tasks have their full length.
+_SHARE_SECONDS_PER_ROW = 8e-9
 
 
 class _ShareUnavailableError(Exception):
@@ -222,6 +224,8 @@ class _Query:
     ) -> messages.QueryShardResponse:
         row_count, scan = self.plan.prefix_row_count, self._get_scan()
         size = len(indices) if row_count is None else 1
+        if share_row_count and not self.plan.uses_arrow:
+            scan.record_sample(_SHARE_SECONDS_PER_ROW)
         # In a scan by shares, and in a LIMIT's later shards, the other holders have their own work.
         has_idle_holders = not share_row_count and row_count is None
         with self._open_states() as states:

@@ -36,7 +36,7 @@ from shardwire.threads import get_thread_cpu_seconds
 
 Result = TypeVar("Result")
 
-# A task costs the worker's interpreter about 0.5 ms, so the tasks of many cores must be longer.
+# A task costs the worker's interpreter 1 to 2 ms, so the tasks of many cores must be longer.
 _MIN_TASK_SECONDS, _TASK_SECONDS_PER_CORE, _MAX_TASK_SECONDS = 0.008, 0.003, 0.032
 # A batch is divided among all cores, unless its tasks would be shorter than this.
 _MIN_SHARE_SECONDS = 0.002
@@ -161,8 +161,11 @@ class Scan:
         """
         if batch.is_offer and self in self.engine.led_shard_counts:
             raise OverloadedError("the node is still scanning its own shards")
-        # The tasks of a short scan go before the queued ones.
-        if batch.is_offer and self._is_long() and self.job.scheduler.has_queued_tasks():
+        # The tasks of a short scan go before the queued ones of other tenants.
+        if batch.is_offer and (
+            self.job.tenant.waiting_jobs
+            or (self._is_long() and self.job.scheduler.has_queued_tasks())
+        ):
             raise OverloadedError("the node's scheduler has queued tasks")
         costs = np.array(batch.row_counts, np.int64) + _EXTENT_OVERHEAD_ROWS
         seconds = int(costs.sum()) * self.seconds_per_row
