@@ -33,7 +33,7 @@ def list_partitions(
     plan = session.control.call(messages.OPEN_READ, request)
     members = {member.node: member for member in plan.members}
     addresses = {node: member.address for node, member in members.items()}
-    suspects = {node for node, member in members.items() if not member.is_alive}
+    suspects = session.list_suspects(members.values())
 
     def divide_shards(indices: tuple[int, int]) -> list[Partition]:
         shards, start_row = plan.shards[slice(*indices)], start_rows[indices[0]]

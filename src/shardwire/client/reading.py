@@ -179,7 +179,7 @@ class _Scan:
     def _set_plan(self, plan: ReadPlan) -> None:
         self._plan = plan
         self._addresses = {member.node: member.address for member in plan.members}
-        self._suspects = {member.node for member in plan.members if not member.is_alive}
+        self._suspects = self._session.list_suspects(plan.members)
 
     def _refresh_plan(self) -> None:
         """Learn the holders that repair has added, and the nodes that have failed or returned."""

@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -13,6 +13,7 @@ from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.client.change_cache import ChangeCache
 from shardwire.client.lease import ClientLease
 from shardwire.client.receipt_timer import ReceiptTimer
+from shardwire.cluster.members import Member
 from shardwire.errors import DataUnavailableError, OutcomeUnknownError, ShardwireError
 from shardwire.limits import validate_name
 from shardwire.model import NodeAddress, generate_id
@@ -133,6 +134,11 @@ class Session:
             raise
         finally:
             stop_renewal()
+
+    def list_suspects(self, members: Iterable[Member]) -> set[int]:
+        """Return the failed nodes, and those that were silent on either port."""
+        suspects = self.data.suspects
+        return {each.node for each in members if not each.is_alive or each.address in suspects}
 
     def abort_intent(self, intent: MutationRequest) -> Receipt | None:
         """Prevent the intent from committing, or return its receipt if it already has."""
