@@ -177,8 +177,6 @@ class Delivery(Struct):
     holdings: Holdings = Holdings()
     # By start, the node that receives each missing stripe from the source.
     pullers: Mapping[int, int] = {}
-    # Since when each node has had no stripe to receive from the source.
-    idle_times: Mapping[int, float] = {}
     assignment_count: int = 0
     lost_wire_bytes: int = 0
 

@@ -60,8 +60,6 @@ def dispatch_stripes(attempt: Attempt, holdings: Holdings) -> None:
     may_assign = is_informed and (snapshot is not None or attempt.record.is_replicating)
     obtainable = shuffling.omit_blocked_stripes(attempt, holdings)
     queues = balancing.choose_pullers(attempt, obtainable) if may_assign else {}
-    idle_nodes = [node for node in node_stripes if not queues.get(node)] if may_assign else []
-    delivery.idle_times = {node: delivery.idle_times.get(node, attempt.now) for node in idle_nodes}
     for node in node_stripes:
         if not attempt.can_issue(("poll", node)) or not reservations.is_confirmed(attempt, node):
             continue
@@ -100,14 +98,10 @@ def _list_copies(attempt: Attempt, holdings: Holdings, node: int) -> tuple[Verif
             if (not record.is_replicating or each.digest == record.digests.get(each.stripe.start))
             and (may_discard or each.stripe.start not in digests)
         )
-    # Copies delay the calls that a commit needs, and a node that may yet take a silent one's rows.
-    # Before the commit they therefore use only nodes that have waited long for the slowest one.
-    idle_times = delivery.idle_times
-    is_small = record.status.logical_bytes <= _MAX_SMALL_SLICE_BYTES
-    wait_seconds = 0.0 if is_small and attempt.publication.is_delivered else RENEWAL_SECONDS
-    if node not in idle_times or not attempt.has_passed(idle_times[node] + wait_seconds):
-        return ()
-    return tuple(c for c in copies if c.stripe.start not in digests and c.nodes[0] in idle_times)
+    # Copies would delay the last rows, and the calls that the commit needs.
+    if attempt.publication.is_delivered and record.status.logical_bytes <= _MAX_SMALL_SLICE_BYTES:
+        return tuple(each for each in copies if each.stripe.start not in digests)
+    return ()
 
 
 def _assign_stripes(
