@@ -11,6 +11,7 @@ from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.subset import Subset
 
 MIN_RUN_COUNT, MAX_RUN_COUNT = 64, 4096
+MAX_COUNT_BATCH_SIZE = 64
 # RowRange.tag: the fields of tickets.TAG_DTYPE, of which these are the sizes of the whole piece.
 _TAG_SIZES = struct.Struct("<16x4q16x")
 
@@ -136,6 +137,13 @@ class CountRequest(Struct, frozen=True):
     lost_row_count: int = 0
 
 
+class CountBatchRequest(Struct, frozen=True):
+    """Like `first`, and the same request for each of `other_shards`."""
+
+    first: CountRequest
+    other_shards: Annotated[tuple[SignedShard, ...], Meta(max_length=MAX_COUNT_BATCH_SIZE - 1)]
+
+
 class Gap(Struct, frozen=True, array_like=True):
     """A lost extent, which follows `rank` selected rows of the shard's intact extents."""
 
@@ -191,6 +199,10 @@ class BatchReport(Struct, frozen=True, array_like=True):
     seconds_per_row: float
 
 
+class CountBatchResponse(Struct, frozen=True):
+    responses: list[CountResponse]
+
+
 class CountExtentsRequest(Struct, frozen=True):
     ticket: bytes
     batch: ExtentBatch
@@ -208,6 +220,7 @@ class RevokeRequest(Struct, frozen=True):
 
 _READERS = Access.USER | Access.NODE | Access.PEER
 COUNT_SHARD = Endpoint("count_shard", CountRequest, CountResponse, _READERS)
+COUNT_SHARDS = Endpoint("count_shards", CountBatchRequest, CountBatchResponse, _READERS)
 COUNT_EXTENTS = Endpoint("count_extents", CountExtentsRequest, CountExtentsResponse, Access.NODE)
 REVOKE_TICKET = Endpoint("revoke_ticket", RevokeRequest, Empty, Access.NODE)
 

@@ -4,9 +4,11 @@ import threading
 from collections.abc import Awaitable, Hashable, MutableMapping
 
 from cachetools import LRUCache, TTLCache
+from msgspec.structs import replace
 
 from shardwire.cluster.calls import PROBE_WORKER, SuspectList
 from shardwire.cluster.jobs import JobTable
+from shardwire.cluster.tasks import run_all
 from shardwire.context import WorkerContext
 from shardwire.errors import InvalidRequestError, PermissionDeniedError
 from shardwire.limits import MAX_SHARDS_PER_NODE, check_limit
@@ -77,6 +79,21 @@ class ScanService:
         selection = self._get_selection(request.ticket, call.caller)
         verify_shard(self._context.signer, selection.ticket.id, request.shard)
         return self._poll_count(selection, request)
+
+    def count_shards(
+        self, request: messages.CountBatchRequest, call: DataCall
+    ) -> Awaitable[messages.CountBatchResponse]:
+        first = request.first
+        selection = self._get_selection(first.ticket, call.caller)
+        shards = (first.shard, *request.other_shards)
+        for shard in shards:
+            verify_shard(self._context.signer, selection.ticket.id, shard)
+
+        async def poll_counts() -> messages.CountBatchResponse:
+            polls = (self._poll_count(selection, replace(first, shard=shard)) for shard in shards)
+            return messages.CountBatchResponse(await run_all(polls))
+
+        return poll_counts()
 
     def locate_spans(self, request: LocateRequest, call: DataCall) -> Awaitable[LocateResponse]:
         selection = self._get_selection(request.ticket, call.caller)
@@ -216,6 +233,7 @@ def _measure_counter(counter: ShardCounter, budget_bytes: float) -> float:
 def register_worker(context: WorkerContext) -> None:
     service = ScanService(context)
     context.server.register_async(messages.COUNT_SHARD, service.count_shard)
+    context.server.register_async(messages.COUNT_SHARDS, service.count_shards)
     context.server.register_async(messages.COUNT_EXTENTS, service.count_extents)
     context.server.register_async(sampling.SAMPLE_SHARD, service.sample_shard)
     context.server.register_async(sampling.SAMPLE_EXTENTS, service.sample_extents)

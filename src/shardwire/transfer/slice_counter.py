@@ -1,8 +1,8 @@
 """Has the holders of a snapshot's shards count the rows of a slice."""
 
 import asyncio
-from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from itertools import accumulate, pairwise
 from typing import TypeVar
 
@@ -14,13 +14,17 @@ from shardwire.errors import (
     DataUnavailableError,
     NodeUnreachableError,
 )
+from shardwire.model import NodeAddress
 from shardwire.planning import intersect_range
 from shardwire.rpc.endpoint import Endpoint
 from shardwire.scan.fetch import get_count_timeout
 from shardwire.scan.messages import (
     COUNT_SHARD,
+    COUNT_SHARDS,
+    MAX_COUNT_BATCH_SIZE,
     MAX_RUN_COUNT,
     MIN_RUN_COUNT,
+    CountBatchRequest,
     CountRequest,
     CountResponse,
     Piece,
@@ -77,7 +81,12 @@ class SliceCounter:
         """Return each shard's runs of selected rows, up to `snapshot.limit` rows in all."""
         indices, limit = range(len(snapshot.shards)), snapshot.limit
         requests = build_count_requests(snapshot, len(self._context.membership.list_members()))
-        tasks = [asyncio.create_task(self._count_shard(snapshot, i, requests[i])) for i in indices]
+        # A limit needs the first shards' results as soon as they exist.
+        batches = self._start_batches(snapshot, requests) if limit is None else {}
+        tasks = [
+            asyncio.create_task(self._count_shard(snapshot, i, requests[i], batches.get(i)))
+            for i in indices
+        ]
         shard_runs: list[tuple[Size, ...]] = [()] * len(tasks)
         try:
             row_count = 0
@@ -93,9 +102,10 @@ class SliceCounter:
             await asyncio.wait(tasks)
             raise
         finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
+            started = [*tasks, *set(batches.values())]
+            for each in started:
+                each.cancel()
+            await asyncio.gather(*started, return_exceptions=True)
         return shard_runs
 
     async def sample_shards(
@@ -135,10 +145,54 @@ class SliceCounter:
         await run_all(map(size_stripes, {stripe.holders[0] for stripe in stripes}))
         return sizes
 
+    def _start_batches(
+        self, snapshot: Snapshot, requests: Sequence[CountRequest]
+    ) -> dict[int, asyncio.Task[None]]:
+        """Count each node's shards in one call, which saves a TLS handshake for each shard.
+
+        Return the tasks by shard index.
+        """
+        node_indices, tasks = defaultdict(list), dict[int, asyncio.Task[None]]()
+        addresses = {address.node: address for address in snapshot.addresses}
+        for index, signed in enumerate(snapshot.shards):
+            if signed.shard.row_count and signed not in self._runs:
+                node_indices[signed.shard.manifest_holders[0]].append(index)
+        for node in addresses.keys() - {*snapshot.suspects, *self._failure_counts}:
+            for start in range(0, len(node_indices[node]) - 1, MAX_COUNT_BATCH_SIZE):
+                indices = node_indices[node][start : start + MAX_COUNT_BATCH_SIZE]
+                batch = self._count_batch(snapshot, addresses[node], [requests[i] for i in indices])
+                tasks |= dict.fromkeys(indices, asyncio.create_task(batch))
+        return tasks
+
+    async def _count_batch(
+        self, snapshot: Snapshot, address: NodeAddress, requests: Sequence[CountRequest]
+    ) -> None:
+        """If rows or the node are unavailable, leave the shards to calls that fail over."""
+        while requests:
+            first = replace(requests[0], suspects=(*snapshot.suspects, *self._failure_counts))
+            message = CountBatchRequest(first, tuple(each.shard for each in requests[1:]))
+            try:
+                reply = await self._context.rpc.call_data(
+                    address, COUNT_SHARDS, message, timeout=get_count_timeout(0)
+                )
+            except DataUnavailableError as error:
+                if isinstance(error, NodeUnreachableError):
+                    self._failure_counts[address.node] += 1
+                return
+            for request, response in zip(requests, reply.responses, strict=True):
+                if response.is_complete:
+                    self._runs[request.shard] = response.runs
+                    self.pieces[request.shard] = response.pieces
+            if any(each.is_complete or each.is_progressing for each in reply.responses):
+                self._record_progress(0.0)
+            requests = [each for each in requests if each.shard not in self._runs]
+
     async def _count_shard(
-        self, snapshot: Snapshot, index: int, request: CountRequest
+        self, snapshot: Snapshot, index: int, request: CountRequest, batch: Awaitable[None] | None
     ) -> tuple[Size, ...]:
         shard = snapshot.shards[index]
+        if batch is not None:
+            await batch
         if shard.shard.row_count and shard not in self._runs:
             response = await self._request_count(snapshot, index, request)
             self._runs[shard], self.pieces[shard] = response.runs, response.pieces
