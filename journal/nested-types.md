@@ -33,6 +33,13 @@ offsets' width, so all forms of a type share their blocks.
 get no bit packing, no bounds for pruning and no filter kernel, and reading one decodes all. A pull can
 flatten it with computed columns. Leaf blocks for top-level structs remain the way to remove this cost.
 
+A 30% pull of 1 GB of list columns, on one core at each end with TLS, alternating, in seconds:
+
+| Link | Shardwire | The best of Flight plain, with Polars, LZ4 and Zstandard |
+|---|---|---|
+| Unshaped | 0.43 (0.32-0.47) | 0.59 (0.57-0.76), plain |
+| 1 Gbit/s | 1.67 (1.50-1.71) | 1.72 (1.72-1.73), Zstandard |
+
 ## Surprises
 
 - Arrow has no `take` for string views, so a query failed on a list of them. Expressions therefore see a

@@ -52,13 +52,18 @@ destination's bandwidth cap, so the matching job now reports progress. Otherwise
 ## Result
 
 `python -m benchmarks.refresh_changes`, 20 million events on 4 + 3 nodes and 3 cores. Bytes on all links
-until replication ends, as a share of a full pull's 244 MB and 27 MB. The figures before are the issue's.
+until replication ends, as a share of a full pull's 270 MB and 27 MB, the worst of three. The figures before
+are an earlier measurement on other data.
 
 | Change | Before | Slice of 30% | Slice of 3% | Which part gains it |
 |---|---|---|---|---|
-| Scattered delete of 0.2% | 100% | 0.73% | 1.17% | History, parity and patches together |
-| Update of another column | 100% | 0.36% | 1.05% | Field IDs in the history |
-| Update of 1,000 rows | 56% | 0.72% | 1.43% | History and patches |
-| The same in the filter's column | | 0.71% | 1.36% | Parity too |
+| Scattered delete of 0.2% | 100% | 0.49% | 1.17% | History, parity and patches together |
+| Update of another column | 100% | 0.33% | 1.05% | Field IDs in the history |
+| Update of 1,000 rows | 56% | 0.65% | 1.45% | History and patches |
+| The same in the filter's column | | 0.65% | 1.46% | Parity too |
 
-One span of about 580 failed to decode in each delete of the 30% slice, as the size of its parity predicts.
+A delete of the 30% slice still moves up to 10,000 of its 6 million rows, presumably a span whose parity
+fails to decode. With a million rows the worst case is 2.7%, for the update.
+
+A wrong guess: that all tests of refreshes were among those with the word in their file name. One that
+loses a receiver needed updated rows with a single copy, and patches arrive with all their copies.

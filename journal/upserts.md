@@ -1,7 +1,7 @@
 # Upserts and deletes by key
 
 A correction was a delete and an append, so a pull between them lacked the row. The target was twice
-the speed of DuckDB's `MERGE`. **It is missed: DuckDB is 1.5 to 26 times as fast.**
+the speed of DuckDB's `MERGE`. **It is missed: DuckDB is 1.3 to 20 times as fast.**
 
 ## Design
 
@@ -47,6 +47,43 @@ were too noisy to separate them.
 | All workers in total | about 1,750 | about 1,050 |
 
 Updates share the first two. Of the rest, storing the new blocks takes 170 ms and the key scan 49.
+
+## Splicing encoded blocks
+
+Thread CPU times of a 1,000-row upsert into 147 extents, summed over 4 workers on 3 busy cores, in ms:
+
+| Step | Keys only | One column | Whole rows, all new |
+|---|---|---|---|
+| Decode, replace and encode the columns | | 242 | 3,035 |
+| Allocate pages for both copies | 2 | 74 | 492 |
+| Copy and hash into the store | | 48 | 316 |
+| Send to the other holder, without its side | 10 | 94 | 338 |
+| Scan the keys | 31 | 29 | 28 |
+| All of the workers, with these probes | 260 | 1,255 | 5,627 |
+
+Encoding strings was the largest cause. For one extent of 136,000 rows, in ms:
+
+| Method | 7 rows: `site`, `message`, `value` | 680 rows |
+|---|---|---|
+| Decode and encode | 4.2, 7.6, 1.0 | 5.9, 10.9, 0.8 |
+| A gather of alternating ranges | 0.7, 1.1, 0.3 | 7.5, 4.9, 2.8 |
+| **The permutation kernels, with the new rows as a second extent** | 0.6, 1.4, 0.5 | 0.5, 1.3, 0.5 |
+
+Seven strings that are encoded alone get no dictionary, and splicing them made `site` 38% larger. So a
+patch takes the block's form, and a string block is encoded again whenever it has grown by an eighth.
+
+Three alternating runs, each the median of five, in ms:
+
+| Scattered rows | Before | After |
+|---|---|---|
+| 1,000, one column | 433, 525, 412 | 376, 464, 418 |
+| 1,000, all new | 1,873, 1,629, 1,856 | 1,101, 1,163, 1,158 |
+| 100,000, all new | 2,099, 2,070, 2,109 | 1,166, 1,285, 1,229 |
+
+On those 3 cores, the benchmark above now gives 0.05 to 0.17 times DuckDB's speed for 1,000 rows, and
+0.22 to 0.79 for 100,000. One column costs 7 CPU ms an extent, of which the splice takes under one when
+it runs alone. No single step dominates the rest. Handling many extents in each kernel call and request
+might halve it, which was not built, because the target needs a factor of 35 in that case.
 
 ## What the target needs
 
