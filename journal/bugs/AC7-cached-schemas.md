@@ -11,3 +11,5 @@
 - **Test:** `test_schemas_of_replaced_arrays_do_not_exhaust_node_memory` and
   `test_schemas_of_filtered_pulls_do_not_exhaust_node_memory`.
 - **Cost:** Only four schemas above 2 MiB stay cached. Speed was not measured.
+- **Recurrence:** The second test exceeded 2 GB once on busy cores. The cache of counts charged a quarter of a
+  schema, and so held 35. With half, the peak is 1.18 to 1.41 GB in 8 runs, against 1.68 GB in one before.

@@ -11,7 +11,7 @@ from shardwire.cluster.jobs import JobTable
 from shardwire.cluster.tasks import run_all
 from shardwire.context import WorkerContext
 from shardwire.errors import InvalidRequestError, PermissionDeniedError
-from shardwire.limits import MAX_SHARDS_PER_NODE, check_limit
+from shardwire.limits import check_limit
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan import messages, sampling
@@ -224,9 +224,8 @@ def _get_key(selection: Selection, signed: messages.SignedShard, lost_row_count:
 
 
 def _measure_counter(counter: ShardCounter, budget_bytes: float) -> float:
-    # The counters of one ticket's shards share a schema, so each is charged a part of it.
-    capacity = int(budget_bytes) // MAX_SHARDS_PER_NODE
-    schema_weight = compute_cache_weight(counter.serialized_schema, capacity)
+    # The counters of one ticket's shards share a schema, but a ticket may have only one.
+    schema_weight = compute_cache_weight(counter.serialized_schema, int(budget_bytes) // 2)
     return min(counter.byte_count + schema_weight, budget_bytes / 2)
 
 
