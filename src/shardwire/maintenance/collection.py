@@ -19,7 +19,7 @@ import logging
 import random
 import time
 from collections.abc import Callable, Collection
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import cache
 
 from msgspec.structs import replace
@@ -30,6 +30,7 @@ from shardwire.catalog.backend import KeyRange
 from shardwire.catalog.version_index import HAS_KEYS, WIDE, Group
 from shardwire.cluster.release import OWN_RELEASE
 from shardwire.context import ControlContext
+from shardwire.cyclic_gc import defer_collections
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError, ShardwireError
 from shardwire.maintenance.key_copies import choose_key_holders
 from shardwire.maintenance.messages import (
@@ -257,8 +258,10 @@ class CollectionLoop:
             identity = catalog.identity
             await missed_commits.publish_versions()
             is_unsettled = bool(await missed_commits.list_awaited_nodes())
-            snapshot = await self._reader.read_snapshot()
-            self._update_references(snapshot)
+            # The first snapshot decodes all of this node's versions.
+            with defer_collections() if self._process_id is None else nullcontext():
+                snapshot = await self._reader.read_snapshot()
+                self._update_references(snapshot)
             if catalog.identity == identity:
                 return snapshot, identity.epoch if is_unsettled else None
 

@@ -10,6 +10,7 @@ from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
+from shardwire.cyclic_gc import defer_collections
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.messages import MANIFEST_BYTES, Copy, PinnedSelection, Reference
 from shardwire.manifest.holdings import Holdings
@@ -69,7 +70,8 @@ class ReferenceTracker:
         self._candidate_arrays: dict[str, str] = {}
 
     def replace_references(self, references: Mapping[str, Reference]) -> None:
-        self.update_references(references, self._references.keys() - references.keys())
+        with defer_collections():
+            self.update_references(references, self._references.keys() - references.keys())
 
     def update_references(
         self, references: Mapping[str, Reference], removed_keys: Collection[str]
@@ -236,10 +238,7 @@ class ReferenceTracker:
         extents: dict[str, Copy] = {}
         for page in local.holdings.extents.pages:
             if page not in self._page_copies:
-                self._page_copies[page] = {
-                    extent.id: Copy(extent.id, extent.stored_bytes, extent.holders)
-                    for extent in page.list_extents()
-                }
+                self._page_copies[page] = {each[0]: Copy(*each) for each in page.list_copies()}
             extents |= self._page_copies[page]
         if local.is_counted:
             self._use_counts.update(extents.keys())

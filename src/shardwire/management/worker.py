@@ -63,7 +63,7 @@ def register_worker(context: WorkerContext) -> None:
         is_checking_store = (
             missing_bytes is None
             and not (is_stale or has_deleted_files or context.corrupt_copies)
-            and len(context.store.list_object_ids()) >= _LARGE_STORE_OBJECT_COUNT
+            and context.store.get_object_count() >= _LARGE_STORE_OBJECT_COUNT
         )
         return WorkerReport(
             NodeUsage(usage.used_bytes, usage.reserved_bytes, usage.budget_bytes, missing_bytes),

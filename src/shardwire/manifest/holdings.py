@@ -7,6 +7,7 @@ page by page, so that its memory and traffic follow what it holds and what has c
 import threading
 from collections.abc import Callable, MutableMapping, Sequence
 from functools import cached_property, partial
+from itertools import accumulate
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
@@ -142,6 +143,9 @@ def _list_positions(manifest: Manifest, node: int) -> list[tuple[Page, _PagePosi
 
 
 def _select_rows(page: Page, node: int) -> tuple[bytes, list[int], list[int]]:
+    if all(node in holders for holders in page.holder_sets):
+        offsets = list(accumulate(page.list_sizes(ROW_COUNT), initial=0))
+        return page.data, list(range(len(page))), offsets[:-1]
     indices, row_counts = np.flatnonzero((page.holders == node).any(1)), page.sizes[:, ROW_COUNT]
     first_rows = (row_counts.cumsum() - row_counts)[indices]
     return page.encode_extents(indices), indices.tolist(), first_rows.tolist()

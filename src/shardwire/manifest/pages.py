@@ -1,7 +1,8 @@
 """A page is a run of a manifest's extents, stored by column. Manifests share unchanged pages."""
 
 import hashlib
-from collections.abc import Sequence
+import struct
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 
 import msgspec
@@ -38,45 +39,70 @@ _provenance_decoder = msgspec.msgpack.Decoder(list[bytes])
 
 
 class Page:
-    """Immutable. The arrays are views of `data`."""
+    """Immutable. The arrays are views of `data`.
+
+    They are made on demand: a node that starts reads all its pages, and many are small.
+    """
 
     def __init__(self, data: bytes) -> None:
-        record = _record_decoder.decode(data)
+        self._record = _record_decoder.decode(data)
         self.id = hashlib.sha256(data).digest()[:16]
         self.data = data
-        self.ids = np.array(record.ids, object)
-        self.sizes = np.frombuffer(record.sizes, "<i8").reshape(len(self), -1)
-        self.holders = np.frombuffer(record.holders, "<i4").reshape(len(self), -1)
-        self.bounds = np.frombuffer(record.bounds, BOUND_DTYPE).reshape(len(self), -1)
-        needs_rewrite = self.sizes[:, [DELETED_COUNT, FLAGS]].any(axis=1)
-        self.is_clean = self.bounds["flags"].any(axis=1) & ~needs_rewrite
-        self._encoded_lineages = record.lineages
-        self._encoded_provenances = record.provenances
-        self.histories = record.histories
+        self.histories = self._record.histories
         self._column_bounds: dict[int, BoundRecords] = {}
+        self.holder_sets = frozenset(self._list_holders())
+        self.row_count = sum(self.list_sizes(ROW_COUNT))
 
     def __len__(self) -> int:
-        return len(self.ids)
+        return len(self._record.ids)
+
+    @cached_property
+    def ids(self) -> NDArray[np.object_]:
+        return np.array(self._record.ids, object)
+
+    @cached_property
+    def sizes(self) -> NDArray[np.int64]:
+        return np.frombuffer(self._record.sizes, "<i8").reshape(len(self), -1)
+
+    @cached_property
+    def holders(self) -> NDArray[np.int32]:
+        return np.frombuffer(self._record.holders, "<i4").reshape(len(self), -1)
+
+    @cached_property
+    def bounds(self) -> BoundRecords:
+        return np.frombuffer(self._record.bounds, BOUND_DTYPE).reshape(len(self), -1)
+
+    @cached_property
+    def is_clean(self) -> NDArray[np.bool_]:
+        needs_rewrite = self.sizes[:, [DELETED_COUNT, FLAGS]].any(axis=1)
+        return np.asarray(self.bounds["flags"].any(axis=1) & ~needs_rewrite)
+
+    def list_sizes(self, column: int) -> list[int]:
+        values = self._record.sizes.cast("q")
+        return values[column :: len(values) // len(self)].tolist()
+
+    def list_copies(self) -> Iterator[tuple[str, int, tuple[int, ...]]]:
+        """Return each extent's ID, stored bytes and holders."""
+        columns = self._record.ids, self.list_sizes(STORED_BYTES), self._list_holders()
+        return zip(*columns, strict=True)
+
+    def _list_holders(self) -> list[tuple[int, ...]]:
+        holders = self._record.holders
+        rows = list(struct.iter_unpack(f"<{len(holders) // 4 // len(self)}i", holders))
+        stripped = {row: _strip_padding(row) for row in set(rows)}
+        return list(map(stripped.__getitem__, rows))
 
     @cached_property
     def shard_bounds(self) -> Bounds:
         return summarize_bounds(self.bounds)
 
     @cached_property
-    def holder_sets(self) -> frozenset[tuple[int, ...]]:
-        return frozenset(map(_strip_padding, self.holders.tolist()))
-
-    @cached_property
     def nodes(self) -> frozenset[int]:
-        return frozenset(self.holders.ravel().tolist()) - {NO_HOLDER}
-
-    @cached_property
-    def row_count(self) -> int:
-        return int(self.sizes[:, ROW_COUNT].sum())
+        return frozenset[int]().union(*self.holder_sets)
 
     @cached_property
     def lineages(self) -> list[Lineage]:
-        return _lineage_decoder.decode(self._encoded_lineages)
+        return _lineage_decoder.decode(self._record.lineages)
 
     def get_bounds(self, column: int) -> BoundRecords:
         bounds = self._column_bounds.get(column)
@@ -92,9 +118,7 @@ class Page:
             return self.data
         lineages, provenances = (
             msgspec.Raw(msgspec.msgpack.encode([items[index] for index in indices.tolist()]))
-            for items in map(
-                _raw_decoder.decode, (self._encoded_lineages, self._encoded_provenances)
-            )
+            for items in map(_raw_decoder.decode, (self._record.lineages, self._record.provenances))
         )
         sizes, holders, bounds = (
             memoryview(matrix[indices].tobytes())
@@ -115,7 +139,7 @@ class Page:
             map(_strip_padding, self.holders[indices].tolist()),
             [data[i * size : (i + 1) * size] for i in range(len(bounds))],
             self.lineages[indices],
-            _provenance_decoder.decode(self._encoded_provenances)[indices],
+            _provenance_decoder.decode(self._record.provenances)[indices],
             map(bytes, self.histories[indices] or [b""] * len(bounds)),
             strict=True,
         )
@@ -170,5 +194,5 @@ def _build_page(extents: Sequence[Extent]) -> Page:
     return Page(msgspec.msgpack.encode(record))
 
 
-def _strip_padding(holders: list[int]) -> tuple[int, ...]:
+def _strip_padding(holders: Sequence[int]) -> tuple[int, ...]:
     return tuple(holders[: len(holders) - holders.count(NO_HOLDER)])

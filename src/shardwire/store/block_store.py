@@ -474,6 +474,9 @@ class BlockStore:
         states = filter(None, map(self._objects.get, object_ids))
         return [s.describe() for s in states if s.record.intent_id not in excluded_intents]
 
+    def get_object_count(self) -> int:
+        return len(self._objects)
+
     def list_object_ids(self, after_sequence: int = -1) -> set[str]:
         """Return the objects created after `after_sequence`, including corrupt ones."""
         with self._lock:
