@@ -1,4 +1,4 @@
-# JO26: Repair left a node 16 points fuller than the mean (transient remainder)
+# JO26: Repair left a node 16 points fuller than the mean
 
 - **Found by:** A model that read the journal and the documents.
 - **Symptom:** Seen once in a chaos run. A drain of one of five nodes, beside two worker restarts, left a
@@ -11,9 +11,10 @@
   it. If it returned before repair committed, the leader found no change since its failure, and
   counted it as balanced.
 - **Second fix:** The leader repeats that check until no repair is running.
-- **Remaining:** Rebalancing follows the repair, so a drain can return before it. On busy cores, 13 of 15
-  drains returned with a node 11 to 16 points above the mean. The test that measures this moment is
-  expected to fail.
+- **Third fix:** Rebalancing follows the repair, so on busy cores 13 of 15 drains still returned with a node
+  11 to 16 points above the mean. A drain of live nodes puts no copy at risk, so its plan now also waits
+  for a failed node that may be restarting. Ten of ten runs of both tests passed, five at a time on four cores.
 - **Failed attempts:** Restarts and pauses of whole nodes did not reproduce it on four nodes.
 - **Tests:** `tests/maintenance/test_repair_balance.py`, and the chaos runner's balance check.
-- **Cost:** Beside a live node whose worker is silent, repair starts up to 10 s later.
+- **Cost:** Beside a live node whose worker is silent, repair starts up to 10 s later. So does a drain
+  beside a node that has just failed.

@@ -15,9 +15,6 @@ from tests.polling import wait_until
 BUDGET_BYTES = 64 << 20
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="JO26: A drain can return before the rebalancing"
-)
 def test_repair_beside_worker_restarts_stays_within_ten_points_of_mean():
     def list_used_bytes():
         return [node.used_bytes for node in client.get_status().nodes[:4]]
@@ -33,6 +30,26 @@ def test_repair_beside_worker_restarts_stays_within_ten_points_of_mean():
 
         wait_until(lambda: all(list_used_bytes()))
         used_bytes = list_used_bytes()
+        assert (max(used_bytes) - fmean(used_bytes)) / BUDGET_BYTES <= 0.1
+
+
+def test_drain_waits_for_a_node_that_is_restarting():
+    preload = ["tests.maintenance.long_repair_delay"]
+    with shardwire.LocalPlatform(
+        {"lab": 5}, node_memory_bytes=BUDGET_BYTES, preload=preload
+    ) as platform:
+        client, absent_node = platform.connect("lab"), platform.get_node("lab", 2)
+        client.write("events", {"x": np.random.default_rng(0).integers(0, 1 << 63, 11_000_000)})
+        absent_node.kill()
+        logs = [node.log_path for node in platform.list_nodes("lab")]
+        wait_until(lambda: any("node 2 does not answer" in log.read_text() for log in logs))
+        with pytest.raises(TimeoutError):
+            client.drain_node(4, timeout=3)
+        absent_node.start()
+
+        client.drain_node(4, timeout=120)
+
+        used_bytes = [node.used_bytes for node in client.get_status().nodes[:4]]
         assert (max(used_bytes) - fmean(used_bytes)) / BUDGET_BYTES <= 0.1
 
 

@@ -142,6 +142,14 @@ class TargetChooser:
             self._run_bytes = 0
 
 
+def _list_targets(members: Sequence[Member], usable_nodes: frozenset[int]) -> list[int]:
+    """A drain of live nodes puts no copy at risk, so it waits for those that may be restarting."""
+    leaving = [member for member in members if member.node not in usable_nodes]
+    if leaving and all(member.is_alive for member in leaving):
+        return [member.node for member in members if member not in leaving]
+    return [member.node for member in members if is_writable(member)]
+
+
 class RepairPlanner:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
@@ -195,7 +203,7 @@ class RepairPlanner:
         try:
             async with self._lock:
                 if any(found):
-                    await self._wait_for_usage()
+                    await self._wait_for_usage(usable_nodes)
                 pending_bytes = self._pending_bytes[namespace] = Counter()
                 for shard, request in requests.items():
                     successors[shard] = self._chooser.choose_successor(
@@ -258,15 +266,15 @@ class RepairPlanner:
         await map_concurrently(ask_source, ids_by_source, MAX_CONCURRENT_SHARDS)
         return shared_bytes
 
-    async def _wait_for_usage(self) -> None:
-        """Refresh the chooser until each writable node is in it, or is past its deadline."""
+    async def _wait_for_usage(self, usable_nodes: frozenset[int]) -> None:
+        """Refresh the chooser until each target is in it, or is past its deadline."""
         deadline = time.monotonic() + MAX_USAGE_WAIT_SECONDS
         while True:
             await self._refresh_chooser()
             self._usage_deadlines = {
-                member.node: self._usage_deadlines.get(member.node, deadline)
-                for member in self._context.membership.list_members()
-                if is_writable(member) and member.node not in self._chooser.loads
+                node: self._usage_deadlines.get(node, deadline)
+                for node in _list_targets(self._context.membership.list_members(), usable_nodes)
+                if node not in self._chooser.loads
             }
             if time.monotonic() >= max(self._usage_deadlines.values(), default=0.0):
                 return
