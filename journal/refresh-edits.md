@@ -49,6 +49,14 @@ peeling leaves. Spans of earlier releases have no parity. They match while no se
 The cost is memory: scattered changes copy every extent, as the full move did. Patches are charged to the
 destination's bandwidth cap, so the matching job now reports progress. Otherwise a cap could stall it.
 
+Patches are compressed, because a block of one row is mostly its header. Without that, one row of 2,000
+columns exceeded the limit of a patch: 100 updated rows moved 50 MB, and now 2.3 MB. A patched extent at
+first became a new origin, so a slice of the slice moved whole after a delete. It now records the
+dropped rows as a delete, and cuts its lineage at up to 15 inserted runs.
+
+What still moves whole: a slice of one boolean column after a scattered delete, whose parity would be
+2.6% of its size, and `rows` and `sample` after any delete, which changes the selection itself.
+
 ## Result
 
 `python -m benchmarks.refresh_changes`, 20 million events on 4 + 3 nodes and 3 cores. Bytes on all links

@@ -170,6 +170,9 @@ def run_history(clusters, seed, step_count, fault_probability):
         lab.pull("mother", "events", name="fresh", **options).wait()
         assert_array_equal(lab, "slice", lab.read("fresh").read_all())
         lab.drop("fresh")
+        # A slice of the slice reuses rows by the identities that the patches gave them.
+        clusters.mother.pull("lab", "slice", name="chained", replace=True).wait()
+        assert_array_equal(clusters.mother, "chained", lab.read("slice").read_all())
     clusters.mother.drop("events")
     lab.drop("slice")
     if history.has_backup:
@@ -223,6 +226,19 @@ def test_rows_that_were_changed_while_a_holder_was_down_stay_reusable(clusters):
     status = refresh_slice(clusters)
 
     assert status.reused_row_count == status.row_count
+
+
+def test_slice_of_a_patched_slice_reuses_its_rows(clusters):
+    pull_events(clusters, columns=COLUMNS, where="channel < 300")
+    clusters.mother.pull("lab", "slice", name="chained").wait()
+    clusters.mother.delete("events", where="event_id % 499 = 1")
+    clusters.mother.update("events", {"value": "-1", "channel": "0"}, where="event_id = 300000")
+    refresh_slice(clusters)
+
+    status = clusters.mother.refresh("chained").wait()
+
+    assert status.reused_row_count > 0.9 * status.row_count
+    assert_array_equal(clusters.mother, "chained", clusters.lab.read("slice").read_all())
 
 
 def test_patches_arrive_under_a_bandwidth_cap(clusters):

@@ -7,6 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from shardwire.checksum import compute_checksum
 from shardwire.encoding import decode_column, encode_column
 from shardwire.encoding.bitmaps import build_bitmap
 from shardwire.encoding.intervals import digest_bitmap
@@ -16,10 +17,10 @@ from shardwire.manifest.provenance import Span
 from shardwire.manifest.table import build_manifest
 from shardwire.manifest.tracing import trace_spans
 from shardwire.model import Extent
-from shardwire.scan.locating_messages import Patch, RowChange
+from shardwire.scan.locating_messages import Patch, PatchContent, RowChange, encode_patch
 from shardwire.scan.span_changes import compare_span
 from shardwire.scan.spans import choose_parity_bytes
-from shardwire.transfer.reuse.patches import SpanPatch, apply_patches
+from shardwire.transfer.reuse.patches import SpanPatch, apply_patches, derive_ancestry
 
 
 def describe_span(is_selected, parity_bytes, origin="origin", start=0):
@@ -162,10 +163,9 @@ def test_history_keeps_the_last_edits_within_its_size():
 
 
 def build_patch(dropped, inserted, table):
-    runs = (history.find_runs(np.array(rows, np.int64)).tobytes() for rows in (dropped, inserted))
+    runs = (history.find_runs(np.array(rows, np.int64)) for rows in (dropped, inserted))
     blocks = [encode_column(column.combine_chunks()).tobytes() for column in table.columns]
-    patch = Patch(*runs, blocks if len(table) else [])
-    return replace(patch, checksum=patch.compute_checksum())
+    return encode_patch(PatchContent(*map(history.encode_runs, runs), blocks if len(table) else []))
 
 
 def build_rows(keys):
@@ -191,6 +191,12 @@ def test_patches_give_the_expected_rows(seed):
     blocks = [encode_column(column.combine_chunks()) for column in build_rows(range(1200)).columns]
     rows = range(*sorted(rng.choice(len(expected) + 1, 2, replace=False).tolist()))
 
+    ancestry = derive_ancestry(build_extent("base", 1200), patches)
+    manifest = build_manifest([build_extent("patched", len(expected), ancestry)])
+    traces = trace_spans(manifest, [Span(1, "base", i, i + 1) for i in range(1200)], frozenset())
+    kept_rows = {key: row for row, key in enumerate(expected) if key >= 0}
+    traced_rows = {key: trace.first_row for key, trace in enumerate(traces) if trace}
+    assert traced_rows == (kept_rows if ancestry.lineage else {})
     for each in (rows, range(len(expected))):
         patched, inserted_count = apply_patches(blocks, patches, each)
 
@@ -205,6 +211,8 @@ def test_patches_give_the_expected_rows(seed):
     ("patch", "message"),
     [
         (lambda: replace(build_patch([1], [1], build_rows([7])), checksum=1), "checksum"),
+        (lambda: Patch(b"text", compute_checksum(b"text")), "malformed"),
+        (lambda: encode_patch(PatchContent(b"odd", b"", [])), "incomplete"),
         (lambda: build_patch([10], [1], build_rows([7])), "outside"),
         (lambda: build_patch([1, 2], [1], build_rows([7])), "does not give"),
         (lambda: build_patch([1], [1], build_rows([7, 8])), "row"),

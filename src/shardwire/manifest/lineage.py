@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from shardwire.manifest.history import (
     MAX_HISTORY_BYTES,
     Edit,
+    RunBounds,
     encode_history,
     encode_runs,
     find_runs,
@@ -88,6 +89,18 @@ def slice_ancestry(ancestry: Ancestry, start: int, stop: int) -> Ancestry:
         shift = lineage[index][1] - offsets[index]
         runs.append((lineage[index][0], first + shift, last + shift))
     return Ancestry(tuple(runs), ancestry.history)
+
+
+def insert_runs(ancestry: Ancestry, bounds: RunBounds) -> Ancestry:
+    """Return that of an extent that also has new rows, which are at `bounds` in it."""
+    if not ancestry.lineage or len(bounds) + len(ancestry.lineage) > MAX_RUN_COUNT:
+        return NEW_ORIGIN
+    origin, runs, row, rank = generate_id(), list[tuple[str, int, int]](), 0, 0
+    for start, stop in bounds.reshape(-1, 2).tolist():
+        runs += [*slice_ancestry(ancestry, rank, rank + start - row).lineage, (origin, start, stop)]
+        row, rank = stop, rank + start - row
+    row_count = sum(stop - start for _, start, stop in ancestry.lineage)
+    return Ancestry((*runs, *slice_ancestry(ancestry, rank, row_count).lineage), ancestry.history)
 
 
 def record_update(extent: Extent, ranks: NDArray[np.integer], field_ids: Iterable[str]) -> Ancestry:

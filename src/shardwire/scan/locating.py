@@ -26,7 +26,7 @@ from shardwire.encoding.intervals import (
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import Filter
 from shardwire.expressions.filters import list_selected_rows
-from shardwire.manifest.history import find_runs
+from shardwire.manifest.history import encode_runs, find_runs
 from shardwire.manifest.provenance import Span
 from shardwire.manifest.table import Manifest
 from shardwire.manifest.tracing import trace_spans
@@ -36,14 +36,14 @@ from shardwire.scan.engine import ScanEngine, ShardScan, uses_arrow
 from shardwire.scan.leases import ExtentLease
 from shardwire.scan.locating_messages import (
     DIGEST_INTERVALS,
-    MAX_PATCH_BYTES,
     DigestRequest,
     DigestResponse,
     LocateRequest,
     Location,
-    Patch,
+    PatchContent,
     RowChange,
     SpanQuery,
+    encode_patch,
 )
 from shardwire.scan.messages import ExtentBatch
 from shardwire.scan.selection import Selection
@@ -219,8 +219,6 @@ def _build_location(
     span = Span(count, query.origin, query.start, query.stop, digest)
     if not any(map(len, difference)):
         return Location(rank, span)
-    dropped, inserted = (find_runs(rows).tobytes() for rows in difference)
-    patch = Patch(dropped, inserted, [block.tobytes() for block in blocks])
-    if patch.byte_count > MAX_PATCH_BYTES:
-        return None
-    return Location(rank, span, replace(patch, checksum=patch.compute_checksum()))
+    dropped, inserted = (encode_runs(find_runs(rows)) for rows in difference)
+    patch = encode_patch(PatchContent(dropped, inserted, [block.tobytes() for block in blocks]))
+    return None if patch is None else Location(rank, span, patch)

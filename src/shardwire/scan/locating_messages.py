@@ -1,23 +1,26 @@
 """Data-port messages that find the spans of an earlier pull in a snapshot's selection."""
 
+import zlib
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
 
 from shardwire.checksum import compute_checksum
+from shardwire.errors import CorruptDataError
 from shardwire.manifest.provenance import Span
 from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.scan.messages import BatchReport, ExtentBatch, SignedShard
 
-# The product of these fits in a message.
+# The product of the first two fits in a message.
 MAX_LOCATED_SPAN_COUNT = 512
-MAX_PATCH_BYTES = 64 << 10
+_MAX_PATCH_BYTES = 64 << 10
+_MAX_PATCH_CONTENT_BYTES = 2 << 20
 LOCATE_TIMEOUT_SECONDS = 3.0
 
 
-class Patch(Struct, frozen=True, array_like=True):
-    """Turns a span's rows into the current ones. Each set of rows is history.RunBounds."""
+class PatchContent(Struct, frozen=True, array_like=True):
+    """Turns a span's rows into the current ones. Each set of rows is from history.encode_runs."""
 
     # Among the span's rows.
     dropped: bytes
@@ -25,14 +28,38 @@ class Patch(Struct, frozen=True, array_like=True):
     inserted: bytes
     # A block of the inserted rows for each column. Empty if there are none.
     blocks: list[bytes]
-    checksum: int = 0
+
+
+class Patch(Struct, frozen=True, array_like=True):
+    """A compressed PatchContent. Blocks of a few rows consist mostly of their headers."""
+
+    data: bytes
+    checksum: int
 
     @property
     def byte_count(self) -> int:
-        return len(self.dropped) + len(self.inserted) + sum(map(len, self.blocks))
+        return len(self.data)
 
-    def compute_checksum(self) -> int:
-        return compute_checksum(msgspec.msgpack.encode((self.dropped, self.inserted, self.blocks)))
+
+def encode_patch(content: PatchContent) -> Patch | None:
+    """Return None if the patch is too large."""
+    if len(encoded := msgspec.msgpack.encode(content)) > _MAX_PATCH_CONTENT_BYTES:
+        return None
+    data = zlib.compress(encoded, 1)
+    return Patch(data, compute_checksum(data)) if len(data) <= _MAX_PATCH_BYTES else None
+
+
+def decode_patch(patch: Patch) -> PatchContent:
+    if patch.checksum != compute_checksum(patch.data):
+        raise CorruptDataError("a patch failed its checksum")
+    try:
+        encoded = zlib.decompressobj().decompress(patch.data, _MAX_PATCH_CONTENT_BYTES)
+        content = msgspec.msgpack.decode(encoded, type=PatchContent)
+    except (zlib.error, msgspec.DecodeError) as error:
+        raise CorruptDataError(f"a patch is malformed: {error}") from None
+    if len(content.dropped) % 8 or len(content.inserted) % 8:
+        raise CorruptDataError("a patch has an incomplete run of rows")
+    return content
 
 
 class Location(Struct, frozen=True, array_like=True, omit_defaults=True):

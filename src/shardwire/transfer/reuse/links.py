@@ -26,7 +26,7 @@ from shardwire.encoding import get_logical_bytes
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, NodeUnreachableError
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.manifest.bounds import measure_block_bounds
-from shardwire.manifest.lineage import NEW_ORIGIN, assign_ancestry, get_ancestry, slice_ancestry
+from shardwire.manifest.lineage import assign_ancestry, get_ancestry, slice_ancestry
 from shardwire.manifest.provenance import Span, encode_provenance, list_spans, slice_spans
 from shardwire.model import Extent
 from shardwire.rpc.endpoint import Endpoint, Request, Response
@@ -40,7 +40,7 @@ from shardwire.transfer.reuse.messages import (
     LinkRequest,
     LinkResponse,
 )
-from shardwire.transfer.reuse.patches import SpanPatch, apply_patches
+from shardwire.transfer.reuse.patches import SpanPatch, apply_patches, derive_ancestry
 
 # These bound the size and the duration of one call.
 _MAX_BATCH_EXTENT_COUNT = 1024
@@ -83,7 +83,7 @@ def build_link(
     # A repeated search can find other patches, and an ID must determine its blocks.
     link_id = _derive_id(link_intent_id, base.id, patch)
     extent = replace(
-        assign_ancestry(base, NEW_ORIGIN if patch else get_ancestry(base)),
+        assign_ancestry(base, derive_ancestry(base, patches)),
         id=link_id,
         row_count=sum(span.row_count for span in spans),
         provenance=encode_provenance(link_id, spans),

@@ -91,7 +91,7 @@ class Link(Struct, frozen=True, array_like=True):
 
     # Each is slice rows [start, stop), and the extent's row at which they begin.
     ranges: list[tuple[int, int, int]]
-    # With a patch, its row count and provenance, and the rows of `ranges`, are those after it.
+    # With a patch, its row count and identities, and the rows of `ranges`, are those after it.
     extent: Extent
     # The object that has the encoded list of patches.SpanPatch, if any rows have changed.
     patch_id: str = ""

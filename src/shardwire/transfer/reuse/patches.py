@@ -19,9 +19,11 @@ from shardwire.encoding import (
 )
 from shardwire.encoding.bitmaps import build_bitmap
 from shardwire.errors import CorruptDataError
-from shardwire.manifest.history import RunBounds, list_run_rows
+from shardwire.manifest.history import RunBounds, decode_runs, list_run_rows
+from shardwire.manifest.lineage import Ancestry, get_ancestry, insert_runs, record_delete
+from shardwire.model import Extent
 from shardwire.planning import intersect_range
-from shardwire.scan.locating_messages import Patch
+from shardwire.scan.locating_messages import Patch, decode_patch
 
 
 class SpanPatch(NamedTuple):
@@ -42,8 +44,7 @@ def apply_patches(blocks: list[Block], patches: Sequence[SpanPatch], rows: range
     is_kept = np.ones(get_row_count(blocks[0]), np.bool_)
     # The result alternates between kept and inserted rows. Source 0 is the extent.
     sources, pieces, offsets, kept_count = [blocks], list[tuple[int, int]](), [0], 0
-    for old_rows, new_rows, patch in patches:
-        dropped, inserted = _decode_patch(patch, old_rows, new_rows)
+    for dropped, inserted, new_blocks in map(_decode_patch, patches):
         is_kept[list_run_rows(dropped)] = False
         inserted_count = 0
         for start, stop in inserted.reshape(-1, 2).tolist():
@@ -52,7 +53,7 @@ def apply_patches(blocks: list[Block], patches: Sequence[SpanPatch], rows: range
             inserted_count += stop - start
             offsets += [start, stop]
         if inserted_count:
-            sources.append(_validate_blocks(patch.blocks, inserted_count, len(blocks)))
+            sources.append(_validate_blocks(new_blocks, inserted_count, len(blocks)))
     pieces.append((0, kept_count))
     offsets.append(offsets[-1] + int(np.count_nonzero(is_kept)) - kept_count)
     indices, starts, stops = np.array(
@@ -75,22 +76,33 @@ def apply_patches(blocks: list[Block], patches: Sequence[SpanPatch], rows: range
     return PatchedRows(list_blocks(gathered, 0), int((stops - starts)[indices > 0].sum()))
 
 
-def _decode_patch(
-    patch: Patch, old_rows: tuple[int, int], new_rows: tuple[int, int]
-) -> tuple[RunBounds, RunBounds]:
-    """Return the dropped and the inserted rows, counted from the extent's start."""
-    if patch.checksum != patch.compute_checksum():
-        raise CorruptDataError(f"the patch of rows {old_rows} failed its checksum")
+def derive_ancestry(base: Extent, patches: Sequence[SpanPatch]) -> Ancestry:
+    """Return that of the patched extent, so that slices which were pulled from it stay reusable."""
+    if not patches:
+        return get_ancestry(base)
+    dropped, inserted = zip(*(_decode_patch(each)[:2] for each in patches), strict=True)
+    ranks = list_run_rows(np.concatenate(dropped))
+    ancestry = record_delete(base, ranks) if len(ranks) else get_ancestry(base)
+    return insert_runs(ancestry, np.concatenate(inserted))
+
+
+def _decode_patch(span_patch: SpanPatch) -> tuple[RunBounds, RunBounds, list[bytes]]:
+    """Return the dropped and inserted rows, counted from the extent's start, and the blocks."""
+    old_rows, new_rows, patch = (
+        span_patch.old_rows,
+        span_patch.new_rows,
+        decode_patch(span_patch.patch),
+    )
     runs, kept_counts = [], set()
     for data, (start, stop) in ((patch.dropped, old_rows), (patch.inserted, new_rows)):
-        runs.append(np.frombuffer(data, np.int32, len(data) // 8 * 2) + start)
+        runs.append(decode_runs(data) + start)
         lengths = np.diff(runs[-1].astype(np.int64), prepend=start, append=stop)
         if (lengths < 0).any():
             raise CorruptDataError(f"the patch of rows {old_rows} has runs outside those rows")
         kept_counts.add(int(lengths[::2].sum()))
     if len(kept_counts) > 1:
         raise CorruptDataError(f"the patch of rows {old_rows} does not give rows {new_rows}")
-    return runs[0], runs[1]
+    return runs[0], runs[1], patch.blocks
 
 
 def _validate_blocks(blocks: Sequence[bytes], row_count: int, column_count: int) -> list[Block]:
