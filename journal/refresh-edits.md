@@ -75,3 +75,9 @@ fails to decode. With a million rows the worst case is 2.7%, for the update.
 
 A wrong guess: that all tests of refreshes were among those with the word in their file name. One that
 loses a receiver needed updated rows with a single copy, and patches arrive with all their copies.
+
+Every filtered pull pays for the parity: 32 to 48 µs of CPU for 524,288 source rows, timed alone, and
+0.02% of a 30% slice or 0.16% of a 3% slice in each copy of its manifests.
+
+The property test passed 133 seeds, and 19 with crashes. It fails within seconds if the source ignores
+updates of the slice's columns.
