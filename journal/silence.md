@@ -35,6 +35,17 @@ node, and the command starts with the cut. Cells are seconds, from single runs u
 The cut node now refuses after 0.7 to 0.8 s. Queries and appends took 1.4 to 1.5 s, and later commands
 under 0.15 s. A staged write can still wait for a second node of the cut, for up to 1.1 s.
 
+## The loss of the client's node
+
+The node is isolated as the command starts. Each range is four runs. The client's own timeout is 1 s of it.
+
+| Append, write, read | Update | Query | Pull within the cluster, with a shard on every node |
+|---|---|---|---|
+| 1.0 to 1.1 | 1.3 | 1.4 to 1.6 | Accepted after about 1, visible after 4.3 to 5.5 |
+
+A read took 2.5 to 3.1 s beside pulls while it kept its own suspects. A query's request carries none. A
+pull's coordinator and receivers still have their own timers, and wait for the failure report.
+
 ## Wrong guesses
 
 - The first measurements showed 1.4 s before suspects travelled. Their array had a single shard, so no

@@ -13,3 +13,5 @@
   Senders were then silent for longer than the timeout, which a receiver cannot tell from an outage.
   With one platform on five cores it passed 9 runs of 9. A longer allowance for silence would report
   real outages late, so none was added.
+- **0.6.0:** One platform on four busy cores passed 3 runs of 3. Four at once, at four runnable threads for
+  each core, failed 5 of 8.

@@ -31,3 +31,4 @@ In eight runs on five cores of a busy machine, the last of 100 streaming pulls f
 **Still open:** With 250 pulls, seven runs took 21.2 to 22.0 s and one took 23.5 s, against 22.9 s
 before and a limit of 23 s. The slow run was not traced, so the test keeps its non-strict mark. In the
 traced runs, the coordinator and each receiver used over half a core during the outage.
+Two runs of 0.6.0 on four busy cores took 21.5 and 22.8 s.
