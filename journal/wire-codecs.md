@@ -104,3 +104,38 @@ are 0.1.0 → now, for 30% slices. CPU is seconds per logical GB.
   incompressible table, which is estimated but never coded, went from 0.37 to 0.27 s/GB.
 
 A fuzz run with 30 seeds found no defect in the new decoders.
+
+## Sizes and costs in 0.5.0
+
+From `python -m benchmarks.gather`. Each cell has the bytes a row, then the sender's and the receiver's additional CPU ms per logical GB
+of the source, for a scattered 30% on one core of a busy AMD EPYC. Runs differed by up to 2x.
+
+| Table | Effort 0 | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|---|
+| events | 26.6 | 17.5, 72, 58 | 17.1, 100, 59 | 15.6, 221, 152 | 14.2, 286, 160 |
+| wide | 296 | 215, 98, 60 | 214, 154, 61 | 211, 272, 55 | 211, 376, 82 |
+| wide-2000 | 3977 | 2736, 205, 115 | 2547, 646, 150 | 2515, 809, 180 | 2514, 1484, 148 |
+| metrics | 270 | 183, 123, 119 | 182, 226, 131 | 176, 314, 146 | 176, 418, 139 |
+| nulls | 19.0 | 11.7, 52, 35 | 9.7, 167, 64 | 9.6, 174, 74 | 9.5, 243, 66 |
+| text | 335 | 173, 342, 232 | 90, 1251, 271 | 90, 1487, 380 | 90, 1573, 305 |
+| high-entropy | 87.7 | 68.1, 141, 149 | 67.8, 137, 179 | 59.8, 540, 403 | 59.8, 640, 278 |
+| incompressible | 67.9 | 67.9, 126, 21 | 67.9, 166, 19 | 67.8, 156, 36 | 67.8, 189, 32 |
+
+`python -m benchmarks.codecs` compares with Arrow, in CPU seconds per logical GB. Sensor events take
+91.5 bytes a row in Arrow and 24.1 stored. IPC with zstd(1) takes 28.3, for 2.9 s/GB at the sender
+and 1.2 at the receiver. Encoding from Arrow costs 0.9 s/GB at write time, and decoding 0.3.
+
+| Scan of the slice, CPU s/GB | Shardwire | pyarrow on plain arrays |
+|---|---|---|
+| `avg` or `max` of every column | 0.14 | 0.46 |
+| The same on a scattered half of the rows | 0.36 | 0.65 |
+| Four `avg` by 1,000 groups | 0.34 | 0.13 |
+
+Merged pieces share headers and dictionaries, so small pieces store less than their bounds:
+
+| Bound over stored bytes | 1% of the rows | 7.5% | 30% |
+|---|---|---|---|
+| Sensor events, extents of 48 MiB | 1.18 | 1.03 | 1.01 |
+| Sensor events, extents of 12 MiB | 1.32 | 1.12 | 1.02 |
+| 202 columns, extents of 48 MiB | 1.66 | 1.08 | 1.04 |
+| 202 columns, extents of 12 MiB | 2.41 | 1.46 | 1.08 |
