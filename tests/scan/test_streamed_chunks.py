@@ -27,7 +27,7 @@ from shardwire.scan import chunk_writer
 from shardwire.scan.chunk_reader import Recipient, receive_chunks
 from shardwire.scan.chunks import ChunkOptions, ChunkRequest, Compression
 from shardwire.scan.claims import ChunkClaims
-from shardwire.scan.effort import adjust_effort
+from shardwire.scan.effort import adjust_effort, start_chunk_effort
 from shardwire.scan.leases import ExtentLease, LeasedBlocks
 from shardwire.scan.messages import ExtentBatch, RowRange
 
@@ -93,7 +93,7 @@ def table():
 )
 def test_parts_with_different_efforts(table, monkeypatch, range_counts, bounds):
     efforts = itertools.cycle(range(MAX_EFFORT + 1))
-    monkeypatch.setattr(chunk_writer, "adjust_effort", lambda *_: next(efforts))
+    monkeypatch.setattr(chunk_writer, "adjust_effort", lambda *_, **__: next(efforts))
 
     chunks = transfer_extents(table, Compression(1, is_adaptive=True), range_counts, bounds)
 
@@ -151,9 +151,25 @@ def test_columns_are_computed_for_one_chunk_at_a_time(table, monkeypatch):
 
 
 @pytest.mark.parametrize("initial_effort", range(MAX_EFFORT + 1))
-@pytest.mark.parametrize(("backlog_seconds", "expected"), [(0, 0), (0.0005, 0), (0.1, MAX_EFFORT)])
-def test_effort_follows_the_backlog(initial_effort, backlog_seconds, expected):
+@pytest.mark.parametrize(
+    ("blocked_seconds", "has_final_backlog", "has_initial_backlog", "expected"),
+    [
+        (0, False, False, 0),
+        (0.1, False, False, 0),
+        (0.0005, True, False, None),
+        (0.1, True, False, MAX_EFFORT),
+        (0, True, True, MAX_EFFORT),
+    ],
+    ids=["fast link", "slow receiver", "balanced", "blocked writes", "backlog outlasts the gather"],
+)
+def test_effort_follows_the_backlog(
+    initial_effort, blocked_seconds, has_final_backlog, has_initial_backlog, expected
+):
     effort = initial_effort
     for _ in range(MAX_EFFORT):
-        effort = adjust_effort(effort, 1 << 20, backlog_seconds)
-    assert effort == expected
+        effort = start_chunk_effort(effort, has_initial_backlog)
+        effort = adjust_effort(effort, 1 << 20, 0, False, is_chunk_end=False)
+        effort = adjust_effort(
+            effort, 1 << 20, blocked_seconds, has_final_backlog, is_chunk_end=True
+        )
+    assert effort == (initial_effort if expected is None else expected)

@@ -29,10 +29,8 @@ _TCP_INFO_BYTES_RECEIVED = struct.Struct("128xQ")
 _TCP_INFO_NOTSENT_BYTES = struct.Struct("144xI")
 _TCP_INFO_MIN_RTT = struct.Struct("148xI")
 _TCP_INFO_SEND_WINDOW = struct.Struct("228xI")
-# The segment size, smoothed round-trip time, congestion window and unsent bytes.
-_TCP_INFO_BACKLOG = struct.Struct("16xI48xI8xI60xI")
 _MAX_ANSWER_MILLISECONDS = 1000
-_MIN_OPEN_WINDOW_BYTES = 128 << 10
+_MIN_BACKLOG_BYTES = 128 << 10
 # An acknowledgement is charged only a few bytes.
 _MIN_PACKET_MEMORY_BYTES = 1024
 _OPTIONS = (
@@ -143,15 +141,10 @@ def has_unsent_bytes(stream: socket.socket) -> bool:
     return _get_tcp_info(stream, _TCP_INFO_NOTSENT_BYTES) > 0
 
 
-def estimate_backlog_seconds(stream: socket.socket) -> float:
-    """Return how long the link needs for the unsent bytes. It is 0 if the receiver delays them."""
-    info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_BACKLOG.size)
-    segment_bytes, round_trip_microseconds, window_count, unsent_bytes = _TCP_INFO_BACKLOG.unpack(
-        info
-    )
-    if not unsent_bytes or get_send_window_bytes(stream) < _MIN_OPEN_WINDOW_BYTES:
-        return 0.0
-    return float(unsent_bytes / (window_count * segment_bytes) * round_trip_microseconds / 1e6)
+def has_link_backlog(stream: socket.socket) -> bool:
+    """Return whether bytes wait for the link, and not for the receiver or for one paced packet."""
+    unsent_bytes = _get_tcp_info(stream, _TCP_INFO_NOTSENT_BYTES)
+    return min(unsent_bytes, get_send_window_bytes(stream)) >= _MIN_BACKLOG_BYTES
 
 
 def is_connected(stream: socket.socket) -> bool:

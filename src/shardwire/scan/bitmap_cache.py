@@ -7,9 +7,11 @@ All processes of a node share one ring of records and one hash table of their po
   overwritten, incomplete or corrupt is therefore a miss, and the filter is evaluated again.
 """
 
+import mmap
 import os
 import struct
 from collections.abc import Sequence
+from contextlib import suppress
 
 import numpy as np
 
@@ -28,6 +30,7 @@ _MIN_RING_BYTES = 64 << 20
 _MEMORY_SHARE = 1 / 128
 _RING_BYTES_PER_SLOT = 512
 _SLOTS_PER_BUCKET = 8
+_MADV_POPULATE_WRITE = 23
 # Each slot has a part of a key, and the record's position among all bytes ever written.
 _SLOT = struct.Struct("<2Q")
 _BUCKET = struct.Struct(f"<{2 * _SLOTS_PER_BUCKET}Q")
@@ -69,13 +72,20 @@ class BitmapCache:
         )
         if (position := self._reserve_bytes(len(records))) is None:
             return
-        # A mapping would cost each process a fault for each page.
-        os.pwrite(self._memory.descriptor, records, position % self._ring_bytes)
+        self._write_records(records, position % self._ring_bytes)
         for key, content in zip(keys, contents, strict=True):
             offset, tag, tags, positions = self._read_bucket(key)
             index = tags.index(tag) if tag in tags else positions.index(min(positions))
             _SLOT.pack_into(self._memory.buffer, offset + index * _SLOT.size, tag, position)
             position += _CHECKSUM.size + len(content)
+
+    def _write_records(self, records: bytes, offset: int) -> None:
+        """Writes to one file take turns, but processes fill their mappings in parallel."""
+        buffer, start, stop = self._memory.buffer, offset & -mmap.PAGESIZE, offset + len(records)
+        # Before Linux 5.14, each page costs a fault instead.
+        with suppress(OSError):
+            buffer.madvise(_MADV_POPULATE_WRITE, start, stop - start)
+        buffer[offset:stop] = records
 
     def _reserve_bytes(self, byte_count: int) -> int | None:
         """The processes share one file description, whose offset is an atomic counter."""

@@ -31,7 +31,7 @@ from shardwire.errors import CorruptDataError, InvalidRequestError, ShardwireErr
 from shardwire.limits import check_limit
 from shardwire.rpc.buffers import borrow_buffer
 from shardwire.rpc.protocol import describe_error
-from shardwire.rpc.sockets import estimate_backlog_seconds
+from shardwire.rpc.sockets import has_link_backlog
 from shardwire.rpc.streams import Stream, StreamWriter
 from shardwire.scan.chunks import (
     MAX_CHUNK_LOGICAL_BYTES,
@@ -46,7 +46,7 @@ from shardwire.scan.chunks import (
     list_parts,
 )
 from shardwire.scan.decoded_chunks import MAX_DECODED_BYTES, send_batches
-from shardwire.scan.effort import adjust_effort
+from shardwire.scan.effort import adjust_effort, start_chunk_effort
 from shardwire.scan.leases import ExtentLease
 from shardwire.scan.spans import describe_spans
 from shardwire.scan.tickets import read_tags
@@ -191,11 +191,10 @@ class _ChunkWriter:
             checksum=compute_chunk_checksum(request, content, table),
         )
         parts = list_parts(block_sizes, content, self._compression)
+        if self._compression.is_adaptive:
+            self._effort = start_chunk_effort(self._effort, has_link_backlog(self._stream.socket))
         for index, part in enumerate(parts, 1):
             byte_count = int(block_sizes[part].sum())
-            if self._compression.is_adaptive and self._wire_bytes:
-                backlog_seconds = estimate_backlog_seconds(self._stream.socket)
-                self._effort = adjust_effort(self._effort, byte_count, backlog_seconds)
             is_compressible = byte_count >= MIN_COMPRESSED_BYTES and not content.discarded_indices
             effort = self._effort * is_compressible
             payload = _encode_part(BlockTable(table.memory, table.entries[part]), effort, is_stored)
@@ -205,9 +204,18 @@ class _ChunkWriter:
                 payload_size=sum(map(len, payload)),
                 compute_seconds=time.monotonic() - self._start_time,
             )
+            idle_time = time.monotonic() - time.thread_time()
             self._writer.send_record(header, payload, is_last=is_last and index == len(parts))
             self._wire_bytes += header.payload_size
             self._start_time, chunk = time.monotonic(), None
+            if self._compression.is_adaptive:
+                self._effort = adjust_effort(
+                    self._effort,
+                    byte_count,
+                    self._start_time - time.thread_time() - idle_time,
+                    has_link_backlog(self._stream.socket),
+                    is_chunk_end=index == len(parts),
+                )
 
 
 def _encode_part(part: BlockTable, effort: int, is_stored: bool) -> list[memoryview]:

@@ -42,7 +42,7 @@ PROBE_BYTES = 256 << 10
 MAX_CHUNK_LOGICAL_BYTES = 256 << 20
 # Compression would only delay a smaller part.
 MIN_COMPRESSED_BYTES = 8 << 10
-_PART_BYTES = 1 << 20
+PART_BYTES = 1 << 20
 
 
 class Compression(Struct, frozen=True, array_like=True):
@@ -182,7 +182,7 @@ def list_parts(
     for extent, sizes in enumerate(block_sizes.tolist()):
         start = byte_count = 0
         for stop, size in enumerate(sizes, 1):
-            if (byte_count := byte_count + size) >= _PART_BYTES or stop == len(sizes):
+            if (byte_count := byte_count + size) >= PART_BYTES or stop == len(sizes):
                 parts.append((slice(extent, extent + 1), slice(start, stop)))
                 start, byte_count = stop, 0
     return parts

@@ -55,7 +55,7 @@ class Path(NamedTuple):
     rate: float | None = None
     stream_rate: float = _BASE_RATE
     round_trip_seconds: float = 0.0
-    # Whether readers wait for payloads, and the effort that a sender then last chose.
+    # Whether readers wait for payloads, and the mean effort that senders then chose.
     is_limiting: bool = True
     effort: int = 0
     # The sum of the bandwidth caps of the senders in use.
@@ -147,6 +147,7 @@ class Link:
         self._min_round_trip_seconds = math.inf
         self._sample = _Sample(-math.inf)
         self._wait_seconds_per_byte = 2 * _MIN_WAIT_SECONDS_PER_BYTE
+        self._mean_effort = 0.0
 
     def end_idle_period(self) -> None:
         """The route, its rate and its load may differ now."""
@@ -196,7 +197,8 @@ class Link:
             sample = min(wait_seconds / wire_bytes, 4 * _MIN_WAIT_SECONDS_PER_BYTE)
             self._wait_seconds_per_byte += weight * (sample - self._wait_seconds_per_byte)
             is_limiting = self._wait_seconds_per_byte > _MIN_WAIT_SECONDS_PER_BYTE
-            self._update_path(is_limiting=is_limiting, effort=effort)
+            self._mean_effort += weight * (effort - self._mean_effort)
+            self._update_path(is_limiting=is_limiting, effort=round(self._mean_effort))
 
     def record_payload(self, byte_count: int, seconds: float, now: float) -> None:
         """Record bytes for which one stream has waited `seconds`, inside payloads."""
