@@ -1,5 +1,6 @@
 """Slow and lost receivers in virtual time: what they cost, and what stays as planned."""
 
+import math
 from random import Random
 
 import pytest
@@ -73,6 +74,23 @@ def test_slow_receiver_delays_only_the_replication(platform, speed, max_factor):
     assert held_sizes == pytest.approx([2 * PART_ROW_COUNT * ROW_BYTES] * NODE_COUNT, rel=0.01)
     # The helpers share the two source nodes that own the slow receiver's rows.
     assert all(access.is_sender_bound for access in list_source_accesses(platform)[-3:-1])
+
+
+def test_slow_receiver_that_starts_all_its_stripes_at_once_is_relieved_early(platform, monkeypatch):
+    receivers, pull_rows = platform.receivers, platform.receivers._pull_rows
+    tick_row_count = PART_ROW_COUNT / STREAM_SECONDS * receivers.tick_seconds
+
+    def pull_equal_share(worker, stripe, max_count):
+        share = tick_row_count * worker.speed / len(receivers._list_work(worker)[0])
+        return pull_rows(worker, stripe, min(max_count, math.ceil(share)))
+
+    monkeypatch.setattr(receivers, "_pull_rows", pull_equal_share)
+    platform.workers[3].speed = 0.25
+    platform.run_until(600, lambda: platform.catalog.shards)
+
+    wire_bytes = sum(worker.wire_bytes for worker in platform.workers)
+    assert platform.commit_time < 1.2 * STREAM_SECONDS
+    assert wire_bytes < 1.02 * NODE_COUNT * PART_ROW_COUNT * ROW_BYTES
 
 
 @pytest.mark.parametrize("fault", [faults.wipe_node, faults.pause_node])

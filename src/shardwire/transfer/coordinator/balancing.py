@@ -2,11 +2,15 @@
 
 The owner starts. A holder that has no rows left to receive takes stripes from the far end of the
 node that will finish last. A node that is silent, or has lost the source, is the slowest.
+
+A node whose rows come from many source shards works on most of its stripes at once, so a late move
+would discard many rows. Busy holders therefore relieve such a node as soon as it is clearly late.
 """
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from operator import itemgetter
 
 from shardwire.transfer.coordinator.attempt import Attempt, Holdings
 from shardwire.transfer.receiver.messages import MIN_POLL_SECONDS, ReceiverStatus, Stripe
@@ -17,6 +21,10 @@ _RESTART_FACTOR = 2
 _STALL_SHARE = 1 / 6
 _MIN_STALLED_SECONDS = 1.0
 _MAX_STALLED_SECONDS = 5.0
+# A node is late if it needs this factor and this time more than an even division would.
+_LATE_FACTOR, _LATE_SECONDS = 1.5, 1.0
+# A shorter measurement of a rate is mostly one of the start.
+_MIN_RATE_SECONDS = 1.5
 # A node is slow if others have staged more than this share of its stripes.
 _SLOW_STAGING_SHARE = 1 / 4
 
@@ -49,10 +57,58 @@ def choose_pullers(attempt: Attempt, holdings: Holdings) -> dict[int, list[Strip
         queues[node].append(stripe)
     excluded = holdings.silent_nodes | holdings.unusable_nodes
     helpers = [n for n in attempt.plan.node_stripes if n not in queues and n not in excluded]
+    if attempt.record.shuffle is None:
+        _relieve_late_nodes(attempt, queues, excluded)
     if queues and helpers:
         _move_stripes(attempt, holdings, queues, helpers)
     attempt.delivery.pullers = {s.start: node for node, each in queues.items() for s in each}
     return queues
+
+
+def _relieve_late_nodes(
+    attempt: Attempt, queues: dict[int, list[Stripe]], excluded: frozenset[int]
+) -> None:
+    """Move stripes of late nodes to busy holders that then still finish in time."""
+    receivers = {node: attempt.delivery.receivers.get(node) for node in queues.keys() - excluded}
+    rates = {
+        node: max(1.0, each.pulled_bytes / each.pull_seconds)
+        for node, each in receivers.items()
+        if each and each.pull_seconds >= _MIN_RATE_SECONDS
+    }
+    if not rates:
+        return
+    ends = {n: measure_missing_bytes(attempt.get_status(n), queues[n]) / rates[n] for n in rates}
+    even_seconds = sum(ends[node] * rates[node] for node in rates) / sum(rates.values())
+    late_nodes = {
+        node
+        for node in rates
+        if ends[node] > _LATE_FACTOR * even_seconds + _LATE_SECONDS
+        and _is_own_limit(status := attempt.get_status(node))
+        and 2 * sum(_is_started(status, stripe) for stripe in queues[node]) > len(queues[node])
+    }
+
+    def estimate_seconds(node: int, stripe: Stripe) -> float:
+        return measure_missing_bytes(attempt.get_status(node), [stripe]) / rates[node]
+
+    def list_moves(node: int) -> Iterator[tuple[float, int, Stripe]]:
+        for stripe in queues[node]:
+            missing_row_count = attempt.get_status(node).count_missing_rows(stripe)
+            # Only an owner's rows are discarded, so no stripe starts again and again.
+            min_share = 1 / _RESTART_FACTOR if node == stripe.holders[0] else 1
+            if not stripe.reuse and missing_row_count >= min_share * stripe.row_count:
+                for helper in (rates.keys() & stripe.holders) - {node}:
+                    yield ends[helper] + estimate_seconds(helper, stripe), helper, stripe
+
+    while late_nodes:
+        node = max(sorted(late_nodes), key=ends.__getitem__)
+        move = min(list_moves(node), key=itemgetter(0, 1), default=None)
+        if move is None or move[0] > even_seconds or ends[node] <= even_seconds:
+            late_nodes.remove(node)
+            continue
+        end, helper, stripe = move
+        ends[helper], ends[node] = end, ends[node] - estimate_seconds(node, stripe)
+        queues[node].remove(stripe)
+        queues[helper].append(stripe)
 
 
 def _move_stripes(
@@ -84,7 +140,7 @@ def _move_stripes(
         if _has_lost_source(attempt, helper, node):
             return None
         status = attempt.get_status(node)
-        is_started = stripe.start in status.arriving_row_counts or status.get_row_count(stripe) > 0
+        is_started = _is_started(status, stripe)
         may_restart = is_started and node == stripe.holders[0] and _is_own_limit(status)
         if stripe.reuse or (is_started and not may_restart):
             return None
@@ -136,6 +192,10 @@ def _has_lost_source(attempt: Attempt, node: int, other_node: int) -> bool:
     other_seconds = receivers[other_node].stalled_seconds if other_node in receivers else 0.0
     timeout = max(attempt.record.stall_timeout * _STALL_SHARE, _MIN_STALLED_SECONDS)
     return receivers[node].stalled_seconds - other_seconds >= min(timeout, _MAX_STALLED_SECONDS)
+
+
+def _is_started(status: ReceiverStatus, stripe: Stripe) -> bool:
+    return stripe.start in status.arriving_row_counts or status.get_row_count(stripe) > 0
 
 
 def _is_own_limit(status: ReceiverStatus) -> bool:
