@@ -173,3 +173,16 @@ async def test_write_without_quorum_is_unknown_only_if_a_member_may_have_it(etcd
     etcd.start()
     etcd.wait_until_ready()
     assert (await catalog.get("key")).value == b"initial"
+
+
+async def test_refusal_that_arrives_just_after_the_deadline_counts(catalog, monkeypatch):
+    """With immediate retries, an attempt is always unanswered at the deadline."""
+
+    async def refuse_request(gateway, endpoint, path, body, timeout_seconds, on_send):
+        on_send()
+        await asyncio.sleep(0.06)
+        raise etcd_gateway.NotAppliedError("etcdserver: no leader")
+
+    monkeypatch.setattr(etcd_gateway.EtcdGateway, "post", refuse_request)
+    with pytest.raises(CatalogUnavailableError, match="no leader"):
+        await catalog.transact({}, {"key": b"refused"})

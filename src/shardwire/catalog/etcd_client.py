@@ -122,6 +122,20 @@ class EtcdClient:
                         self._has_outage = True
                         request.deadline = min(request.deadline, outage_deadline)
                     next_attempt_time = min(next_attempt_time, now + _RETRY_DELAY_SECONDS)
+            # A member that has refused the request answers soon, which makes the outcome known.
+            if request.final_error is None and (
+                retries := [
+                    task
+                    for task, endpoint_index in attempts.items()
+                    if task in request.sent_attempts
+                    and failures[self._endpoints[endpoint_index]] != _NO_RESPONSE
+                ]
+            ):
+                finished, _ = await asyncio.wait(retries, timeout=_MIN_HEDGE_DELAY_SECONDS)
+                for task in finished:
+                    if (body := task.result()) is not None:
+                        request.unresolved_count -= 1
+                        return body
         finally:
             for task in attempts:
                 if task not in request.sent_attempts:
