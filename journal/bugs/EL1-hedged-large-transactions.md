@@ -6,3 +6,6 @@
   is decoded, replicated and synced again.
 - **Fix:** Both times grow by a second for each MB of the request. None of 24 runs failed under that load.
 - **Cost:** Such a transaction takes that much longer to avoid a paused member.
+- **Related:** Without a leader, attempts follow each other closely, so one was often unanswered at the
+  deadline, and a refused write had an unknown outcome. A request now waits one hedge delay for a member
+  that has refused it before (`test_refusal_that_arrives_just_after_the_deadline_counts`).

@@ -122,6 +122,7 @@ class CommitLog:
         self._backlog: asyncio.Future[None] | None = None
         self._backlog_bytes = 0
         self._backlog_start_time = math.inf
+        self._last_outcome: Future[None] | None = None
 
     def get_stall_seconds(self) -> float:
         """Return for how long the disk has been behind the log."""
@@ -149,7 +150,12 @@ class CommitLog:
         await self._wait_for_write(self._submit_record(commit))
 
     def append_outcome(self, proposal_id: str, revision: int) -> None:
-        self._submit_record(_Outcome(proposal_id, revision))
+        self._last_outcome = self._submit_record(_Outcome(proposal_id, revision))
+
+    async def wait_for_outcomes(self) -> None:
+        """After a crash, a recovery could not prove a commit whose outcome is not in the log."""
+        if self._last_outcome is not None and not self._last_outcome.done():
+            await self._wait_for_write(self._last_outcome)
 
     async def load_contents(self) -> LogContents:
         return await self._run(self._load_contents)
