@@ -62,9 +62,9 @@ def replace_running(queue, turns):
     [
         (None, 1.0, LONG_COUNT),
         (10.0, 1.0, LONG_COUNT),
-        (0.005, 1.0, 16),
-        (0.001, 1.0, SHORT_COUNT),
-        (0.001, 0.2, 16),
+        (0.003, 1.0, 16),
+        (0.0001, 1.0, 32),
+        (0.0001, 0.2, LONG_COUNT),
         (0.0, 0.01, SHORT_COUNT),
     ],
 )

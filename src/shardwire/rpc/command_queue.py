@@ -35,6 +35,8 @@ _CAPACITY_SECONDS = 0.1
 # As fractions of the capacity. Every command costs the interpreter some time, and a long one needs
 # no more than a turn in the worker's scheduler.
 MIN_WEIGHT, MAX_WEIGHT = 1 / 64, 1 / 8
+# What the calls of a scan cost outside its measured tasks. Appends share their calls.
+_SCAN_SETUP_SECONDS = 0.003
 # A user's further shapes form one flow for each kind, which bounds the commands of rule 1.
 MAX_SHAPE_COUNT = 32
 _RETAINED_COST_COUNT = 4096
@@ -153,7 +155,8 @@ class CommandQueue:
             self._load -= flow.running_count * flow.weight
             flow.running_count -= 1
             if (seconds := turn.core_seconds) is not None:
-                key, seconds = hash((flow.user, flow.shape)), min(seconds, _CAPACITY_SECONDS)
+                key = hash((flow.user, flow.shape))
+                seconds = min(seconds + _SCAN_SETUP_SECONDS * bool(seconds), _CAPACITY_SECONDS)
                 self._costs[key] = (self._costs.get(key, seconds) + seconds) / 2
                 flow.weight = self._compute_weight(flow.user, flow.shape)
             self._load += flow.running_count * flow.weight
