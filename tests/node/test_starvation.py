@@ -53,7 +53,13 @@ def test_sample_reads_the_cpu_time_of_a_process():
 
 
 def record_answers(
-    detector, times, worker_delay=0.03, control_delay=0.0003, slice_rate=100, can_fail_over=True
+    detector,
+    times,
+    worker_delay=0.03,
+    control_delay=0.0003,
+    slice_rate=100,
+    can_fail_over=True,
+    interval=1,
 ):
     def build_sample(now):
         slice_count = now * slice_rate
@@ -64,7 +70,9 @@ def record_answers(
         return DelaySample(now, worker, control)
 
     for now in times:
-        detector.record_delays(build_sample(now - 1), build_sample(now), lambda: can_fail_over)
+        detector.record_delays(
+            build_sample(now - interval), build_sample(now), lambda: can_fail_over
+        )
         is_starved = detector.is_starved(now)
     return is_starved
 
@@ -82,6 +90,15 @@ def record_answers(
 )
 def test_answering_worker_is_classified_by_scheduling_delay(options, expected):
     assert record_answers(StarvationDetector(), range(1, 5), **options) == expected
+
+
+@pytest.mark.parametrize(("interval", "answer_count"), [(0.5, 4), (2, 2), (4, 2)])
+def test_slow_answers_do_not_delay_the_detection(interval, answer_count):
+    """JO17."""
+    times = [interval * (index + 1) for index in range(answer_count)]
+    detector = StarvationDetector()
+    results = [record_answers(detector, [now], interval=interval) for now in times]
+    assert results == [False] * (answer_count - 1) + [True]
 
 
 def test_starvation_continues_without_load_until_the_delays_end():

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
-from shardwire.processes import list_thread_states
+from shardwire.processes import list_thread_states, read_cpu_seconds
 
 # A worker is starved from this many starved samples in the window, until the window has none.
 _MIN_SAMPLE_COUNT = 4
@@ -79,8 +79,6 @@ def _sum_increases(
 def read_cpu_sample(worker_pid: int, *, reads_threads: bool) -> CpuSample:
     now = time.monotonic()
     try:
-        # The clock ID that clock_getcpuclockid(3) returns. Python does not wrap that function.
-        run_seconds = time.clock_gettime(~worker_pid << 3 | 2)
         wait_seconds = _read_run_queue_counters("/proc/thread-self").wait_seconds
         niceness = os.getpriority(os.PRIO_PROCESS, worker_pid)
     except OSError:
@@ -89,7 +87,7 @@ def read_cpu_sample(worker_pid: int, *, reads_threads: bool) -> CpuSample:
         state == b"R" and thread_niceness <= niceness
         for state, thread_niceness in list_thread_states(worker_pid)
     )
-    return CpuSample(now, run_seconds, wait_seconds, has_runnable_thread)
+    return CpuSample(now, read_cpu_seconds(worker_pid), wait_seconds, has_runnable_thread)
 
 
 class StarvationDetector:
@@ -127,7 +125,9 @@ class StarvationDetector:
             # A worker that counts as failed gets few requests, so it waits less.
             min_wait, min_delay = 0.0, min_delay / _IDLE_DELAY_DIVISOR
         if worker.wait_seconds >= min_wait and worker_delay >= min_delay and can_fail_over():
-            self._sample_times.append(end.time)
+            # Slow answers leave room for only two intervals in the window.
+            is_slow = end.time - start.time > _WINDOW_SECONDS / _MIN_SAMPLE_COUNT
+            self._sample_times += [end.time] * (_MIN_SAMPLE_COUNT // 2 if is_slow else 1)
 
     def is_starved(self, now: float) -> bool:
         while self._sample_times and now - self._sample_times[0] > _WINDOW_SECONDS:
