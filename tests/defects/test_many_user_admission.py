@@ -17,9 +17,6 @@ MAX_BURST_LATENCY_SECONDS = 5
 
 @requires_etcd
 @pytest.mark.skipif("not config.getoption('full_scale')", reason="needs --full-scale")
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="ZH1: an update can still take over 5 s"
-)
 @pytest.mark.parametrize("user_count", [20, 1], ids=["trigger", "control"])
 def test_raised_limit_admits_pulls_of_many_users(user_count):
     """ZH1 (XC6), P3.a, P4.b: the slots of a node must not grow with the number of users."""
@@ -45,6 +42,5 @@ def test_raised_limit_admits_pulls_of_many_users(user_count):
             mother.limit_destination("lab", max_transfers=PULL_COUNT)
             wait_until(lambda: len(lab.list_arrays()) > PULL_COUNT, 75)
         states = Counter(each.last_status.state for each in lab.list_transfers())
-        print(f"{states=}, {max(latencies)=}")
         assert states == {"committed": PULL_COUNT}
         assert max(latencies) < MAX_BURST_LATENCY_SECONDS
