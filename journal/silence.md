@@ -46,8 +46,20 @@ The node is isolated as the command starts. Each range is four runs. The client'
 A read took 2.5 to 3.1 s beside pulls while it kept its own suspects. A query's request carries none. A
 pull's coordinator and receivers still have their own timers, and wait for the failure report.
 
+## Lasting cuts on saturated cores
+
+`python -m chaos local --profiles partial_cuts --fault-count 6` ran once on four cores, at 2.6 runnable
+threads for each. Answers were right. The p99 was 1.0 and 2.0 s for the probes' commands, 1.7 s for reads
+and for new pulls, and **5.1 s for updates**, whose median was 1.1 s. Of the source's 879 calls during its
+three cuts, 84 were late, against 10 of 1,201 during the destination's. One counting pull also showed no
+progress for 3 s without failing, which was not traced. Without that load, four writers of one array took
+at most 1.2 s during a cut between two nodes.
+
 ## Wrong guesses
 
+- Suspicion expires after 5 s, so a lasting cut delays a call again and again. Probing a suspect in the
+  background changed nothing: 23 and 24 slow calls of about 450. Probably blocking calls, which have no
+  monitor, find most suspects. It was removed.
 - The first measurements showed 1.4 s before suspects travelled. Their array had a single shard, so no
   second worker waited for the cut node.
 - Copying a caller's suspects, as merges do, is unsafe between workers: two could renew each other's

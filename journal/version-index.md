@@ -69,6 +69,24 @@ About a third of etcd's bytes came after the nodes had their records, probably f
 A status during the check searched every shard for losses, and timed out. It now takes a large store's
 own word until its check has ended.
 
+## A second attempt at the restart
+
+Two nodes with 25,000 arrays each do the same work as two of the eight. Cells are the CPU seconds of both,
+in two restarts on a busy machine.
+
+| Cumulative change | Workers | Control | etcd | Seconds |
+|---|---|---|---|---|
+| Before | 12.0, 12.0 | 4.1, 4.2 | 9.3, 8.4 | 11.3, 13.8 |
+| A page builds its arrays on demand, and a status counts objects without listing them | 8.7, 8.5 | 4.1, 3.8 | 9.3, 7.5 | 9.5, 9.7 |
+| Fewer garbage collections during the first pass | 6.8, 5.6 | 2.9, 3.0 | 7.6, 7.3 | 7.4, 7.1 |
+
+The profile first blamed constructors. The samples were collections, which start at allocations.
+
+With 8 nodes and 100,000 arrays on four cores, one run then took **38 s and 106 CPU seconds, so 20 s is
+still missed.** etcd is now the largest part, and sent 373 MB of JSON. Each array costs each holder one
+range, and three nodes each read the whole catalog for a checkpoint meanwhile. Reading that once, or
+after the check, was not tried: until the checkpoint, a recovery after a reboot needs `--force`.
+
 ## Limits
 
 - Beside about 100 busy arrays, a reader [reads at a fixed revision](bugs/RV1-busy-arrays-starve-snapshots.md),
