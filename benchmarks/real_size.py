@@ -42,7 +42,7 @@ SCENARIOS = ("sorted", "idle", "large", "slices", "sustained")
 COMPARED_SHARE = 0.06
 # Of a destination's memory, with two copies, before scattering widens the ascending columns.
 LARGE_PULL_FILL, SMALL_PULL_FILL = 0.7, 0.3
-MAX_PULLED_SHARE = 0.5
+MAX_PULLED_SHARE = 0.7
 LOSS_SECONDS = 60
 MILESTONE = 0.9
 

@@ -79,3 +79,7 @@ about 320 MB, beside 4 GB of the benchmark's readers.
 
 Seventeen nodes on two cores show which worker pays for the aggregates, but not the rate that 17 machines sustain. Does sending shares to
 the copies' holders raise it? [Yes, from under four a second to eight](scans-by-node.md#shares-for-a-hot-shard).
+
+## 3 TB
+
+Does the full slice behave like a third of it, on more than three times as many receivers? Did the changes above remove the waiting?
