@@ -80,6 +80,65 @@ about 320 MB, beside 4 GB of the benchmark's readers.
 Seventeen nodes on two cores show which worker pays for the aggregates, but not the rate that 17 machines sustain. Does sending shares to
 the copies' holders raise it? [Yes, from under four a second to eight](scans-by-node.md#shares-for-a-hot-shard).
 
-## 3 TB
+## 3 TB from 100 machines onto 80, at 7f70aae2
 
-Does the full slice behave like a third of it, on more than three times as many receivers? Did the changes above remove the waiting?
+Does the full slice behave like a third of it? Did the changes since remove the waiting? It needs 80 receivers of this size. The slice is
+a scattered 66% of 4.57 TB: 3,015 GB, and 649 GB on the wire. These are other machines on a busier network, so compare the ratios to the limit.
+
+**Visible after 41.7 s, where the limit is 33.4 s: 1.25 times the limit.** Sockets with equal shares took 16.6 to 62.9 s.
+
+| Phase | Side | Seconds | 50% / 90% / last | Bulk | Worker, control | Network, others | Disk | Stolen | Idle, bytes queued | Idle otherwise | Last 10% over the median: work, rate, stolen cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| accept |  | 0.03 |  |  |  |  |  |  |  |  |  |
+| count | source | 1.70 | 1.1 / 1.5 / 1.6 | 7% | 4% | 4% | 0% | 10% | 0% | 76% | 1.32x, 0.87x, +1.0 |
+| reserve |  | 0.35 |  |  |  |  |  |  |  |  |  |
+| plan |  | 0.00 |  |  |  |  |  |  |  |  |  |
+| stream | source | 38.75 | 31.7 / 33.9 / 36.9 | 27% | 2% | 10% | 0% | 14% | 43% | 4% | 0.75x, 0.69x, +1.6 |
+| stream | destination | 38.75 | 30.1 / 33.4 / 38.1 | 14% | 4% | 19% | 0% | 16% | 29% | 18% | 0.75x, 0.65x, +1.8 |
+| commit |  | 0.67 |  |  |  |  |  |  |  |  |  |
+| replicate | destination | 114.40 | 41.7 / 66.2 / 112.9 | 20% | 2% | 15% | 0% | 12% | 45% | 5% | 1.37x, 0.69x, +1.6 |
+
+- The stream still waits for the network. Its tail is 4.7 s, from slower machines: they lost 1.8 more cores to their hosts, and had been
+  relieved of only a quarter of their rows. 8f92eabf, which lets busy holders help too, came after this run.
+- The commit fell from 1.9 to 0.7 s, because no copies start before it. The count did not fall. Two sources that I looked at had finished
+  within 0.8 s, with a saturated worker and under two cores of scans.
+- **Replication takes 114 s, and its tail is 47 s.** The last machine had lost half of its CPU time, and had to receive 13.7 GB.
+  The destination was planned 70% full, so the other machines could hold little of that.
+
+Beside commands and a second destination, with a source destroyed about 11 s in, the pull was visible after 49.2 s, of which the count took 5.9.
+No command failed. The samples cover the pull, its replication and its check.
+
+| Commands, ms | Source: typical | Slowest 1% | Destination: typical | Slowest 1% |
+|---|---|---|---|---|
+| `list_arrays` | 36 | 232 | 25 | 192 |
+| Append | 73 | 573 | 124 | 414 |
+| `LIMIT 20` | 111 | 795 | 73 | 545 |
+| One-row update | 214 | 1,589 | 191 | 803 |
+| Aggregate of the newest 1%, 46 GB at the source | **3,208** | **35,268** | 62 | 481 |
+| Full scan | **3,091** | **31,241** | | |
+
+The scans' delay is undiagnosed (HS1). After the stream no source was saturated: the busiest used 4.3 of 8 cores, and no worker over half a core.
+
+275 GB partitioned and sorted, again as the first pull: **38.0 s**. That is 3.4 GB for each receiver, half as much as before, so it shows no gain for
+each byte. A plain pull's rate would give about 4 s. Cold connections and processes are part of it, and I did not separate them.
+
+| Phase | Side | Seconds | 50% / 90% / last | Bulk | Worker, control | Network, others | Disk | Stolen | Idle, bytes queued | Idle otherwise | Last 10% over the median: work, rate, stolen cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| accept |  | 0.06 |  |  |  |  |  |  |  |  |  |
+| count | source | 4.18 | 2.4 / 3.0 / 3.3 | 6% | 3% | 4% | 0% | 8% | 0% | 79% | 1.27x, 0.93x, +0.9 |
+| reserve |  | 0.35 |  |  |  |  |  |  |  |  |  |
+| plan |  | 0.02 |  |  |  |  |  |  |  |  |  |
+| stage | source | 17.41 | 12.7 / 15.5 / 15.7 | 8% | 2% | 6% | 0% | 9% | 30% | 45% | 0.77x, 0.62x, +0.8 |
+| stage | destination | 17.41 | 9.9 / 13.1 / 16.1 | 15% | 7% | 8% | 0% | 14% | 13% | 43% | 1.03x, 0.64x, +0.9 |
+| sort | destination | 15.65 | 10.1 / 11.5 / 15.4 | 29% | 4% | 11% | 0% | 11% | 29% | 16% | 1.27x, 1.01x, +1.0 |
+| commit |  | 0.11 |  |  |  |  |  |  |  |  |  |
+| replicate | destination | 15.23 | 5.9 / 7.8 / 14.1 | 15% | 2% | 13% | 0% | 12% | 45% | 12% | 1.47x, 0.84x, +1.6 |
+
+## What stands in the way
+
+| Case | Obstacle | Measurement |
+|---|---|---|
+| Time until visible | The tunnels | 1.25 times their limit. On faster links the CPUs would decide: the sources' bulk processes used 27% of 8 cores for 190 MB/s each, with compression |
+| Time until replicated | Equal shares of memory on unequal machines | Half of the machines finish in 42 s, and the last in 113 s |
+| Sorted pulls | Waiting in the count and in staging | 79% and 43% of the cores are idle with no bytes queued |
+| Counts and scans | One interpreter drives all of a node's tasks | [About 2 ms for each task](scans-by-node.md#shares-for-a-hot-shard) |
