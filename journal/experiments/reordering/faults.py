@@ -18,6 +18,7 @@ from shardwire.sample_data import generate_events
 
 OPTIONS = {"partition_by": ["sensor_id"], "sort_by": ["sensor_id", "event_time"]}
 ROW_COUNT = 6_000_000
+LINK_MBIT = int(os.environ.get("LINK_MBIT", 100)) or None
 
 
 def throttle_node(node, done):
@@ -47,6 +48,9 @@ def run_case(platform, lab, case, expected):
     }
     target, *arguments = threads.get(case, [done.wait])
     (thread := threading.Thread(target=target, args=arguments)).start()
+    platform.network.set_link_rate(LINK_MBIT)
+    if case.endswith("slow-link"):
+        platform.network.set_link_rate(LINK_MBIT / 5, hosts=[7])
     start_time = time.monotonic()
     transfer = lab.pull("mother", "events", **({} if case.startswith("plain") else OPTIONS))
     if case == "lost":
@@ -57,6 +61,7 @@ def run_case(platform, lab, case, expected):
     line = f"{case}: {time.monotonic() - start_time:.2f} s"
     done.set()
     thread.join()
+    platform.network.set_link_rate(None)
     if victim:
         victim.start()
     phases = transfer.wait(120, replicated=True).phase_seconds
@@ -70,13 +75,11 @@ def run_case(platform, lab, case, expected):
 
 
 if __name__ == "__main__":
-    link_mbit = int(os.environ.get("LINK_MBIT", 100)) or None
     with shardwire.LocalPlatform({"mother": 4, "lab": 4}, link_mbit=10_000, tls=True) as platform:
         mother, lab = platform.connect("mother"), platform.connect("lab")
         batches = [generate_events(0, start, 500_000) for start in range(0, ROW_COUNT, 500_000)]
         mother.write("events", pa.Table.from_batches(batches))
         lab.write("small", {"id": np.arange(1000)})
         expected = mother.query("SELECT count(*), sum(event_id) FROM events")
-        platform.network.set_link_rate(link_mbit)
         for case in sys.argv[1:]:
             run_case(platform, lab, case, expected)

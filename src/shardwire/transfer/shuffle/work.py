@@ -120,8 +120,6 @@ class ShuffleWork(AssignedWork):
     def stop(self) -> None:
         with self.ledger.lock:
             self._replace_assignment(replace(self._assignment, pulls=frozenset()))
-            for fetch in self._running.values():
-                fetch.abort()
             super().stop()
 
     def free_staged_rows(self) -> None:
@@ -149,9 +147,10 @@ class ShuffleWork(AssignedWork):
     def _replace_assignment(self, assignment: Assignment) -> None:
         staged_nodes, self.reception.assignment = self._get_tasks().staged_nodes, assignment
         self._queue.clear()
-        if staged_nodes != self._get_tasks().staged_nodes:
-            # A fetch may be waiting for a silent node.
-            for fetch in self._running.values():
+        # A fetch may be waiting for a silent node, or occupy a slow link for rows that have moved.
+        has_changed = staged_nodes != self._get_tasks().staged_nodes
+        for task, fetch in self._running.items():
+            if has_changed or self.ledger.find_stripe(task.start) not in assignment.pulls:
                 fetch.abort()
 
     def _list_extents(self, stripe: Stripe) -> list[Extent]:
