@@ -2,7 +2,7 @@
 
 While `suspend-sorts` exists, odd buckets are not sorted, and while `suspend-copies` exists, no
 stripe is copied. A node that finds `corrupt-NODE` changes a bit in each of its staged batches.
-Each sorted bucket adds a line to `sorts`.
+Each sorted bucket adds a line to `sorts`. Node 2 receives fragments as a full node does.
 """
 
 import os
@@ -12,6 +12,8 @@ from pathlib import Path
 from shardwire.encoding import OFFSET
 from shardwire.transfer.coordinator import dispatch
 from shardwire.transfer.coordinator.executor import Executor
+from shardwire.transfer.shuffle import exchange
+from shardwire.transfer.shuffle.exchange import Exchange
 from shardwire.transfer.shuffle.staging import is_split
 from shardwire.transfer.shuffle.work import ShuffleWork
 
@@ -47,6 +49,11 @@ def sort_and_log(work, tasks, stripe, bucket, fetch):
         log.write(f"{work._context.config.node} {bucket}\n")
 
 
+def receive_by_node(instance, *arguments):
+    exchange._MAX_FREE_SHARE *= instance._context.config.node != 2
+    return receive_table(instance, *arguments)
+
+
 def create_executor(executor, context, *arguments):
     directories[:] = [get_path(context, "")]
     initialize_executor(executor, context, *arguments)
@@ -58,5 +65,6 @@ def list_permitted_copies(*arguments):
 
 list_sorts, ShuffleWork._list_sorts = ShuffleWork._list_sorts, list_permitted_sorts
 sort_bucket, ShuffleWork._sort_bucket = ShuffleWork._sort_bucket, sort_and_log
+receive_table, Exchange._receive_table = Exchange._receive_table, receive_by_node
 initialize_executor, Executor.__init__ = Executor.__init__, create_executor
 list_copies, dispatch._list_copies = dispatch._list_copies, list_permitted_copies

@@ -257,7 +257,8 @@ class Receivers:
         peer = self._workers[node]
         if not (self._platform.is_running(node) and peer.assignment):
             raise errors.NodeUnreachableError(f"node {node} is unreachable")
-        complete = {each.start for each in peer.assignment.stripes if peer.get_digest(each)}
+        stripes = (each for each in peer.assignment.stripes if each.start in starts)
+        complete = {each.start for each in stripes if peer.get_digest(each)}
         if not complete.issuperset(starts):
             raise errors.DataUnavailableError(f"node {node} lacks a staged stripe")
 

@@ -21,7 +21,7 @@ async def fetch_partition_nodes(context: ControlContext, version: Version) -> Pa
     groups = tuple(version.shards[indices] for indices in version.list_published_shards())
     with suppress(DataUnavailableError, TimeoutError):
         async with asyncio.timeout(_TIMEOUT_SECONDS * context.config.poll_interval_scale):
-            request = PartitionShards(groups, version.replicas)
+            request = PartitionShards(groups, version.replicas, bool(version.pending_transfer))
             return await run_job(context, [context.config.node], LOCATE_PARTITIONS, request)
     return tuple((shards[0].node,) for shards in groups)
 
@@ -36,7 +36,7 @@ def locate_partitions(
         for extent in (extent for shard in shards for extent in load_manifest(context, shard)):
             row_counts.update(dict.fromkeys(extent.holders, extent.row_count))
         owner = shards[0].node
-        if shards[0].copy_count < request.node_count and context.directory.is_alive(owner):
+        if request.is_replicating and context.directory.is_alive(owner):
             # Other nodes may have built a slow owner's partition, which it is still copying.
             row_counts[owner] = sum(shard.row_count for shard in shards)
         return tuple(node for node, _ in row_counts.most_common(request.node_count))

@@ -36,6 +36,8 @@ from shardwire.transfer.shuffle.staging import Fragments, open_fragments
 
 # It has no reservation, and seals nothing.
 _LANDING_INTENT = "fragments"
+# The last free bytes of a node are left to writes.
+_MAX_FREE_SHARE = 1 / 4
 
 
 def serve_fragments(
@@ -156,9 +158,10 @@ class Exchange:
         stream: Stream,
     ) -> BlockTable:
         context, region = self._context, None
-        with suppress(InsufficientMemoryError):
-            allocation = context.store.allocate(_LANDING_INTENT, [listing.byte_count])
-            region = fetch.resources.enter_context(allocation).table
+        if listing.byte_count <= _MAX_FREE_SHARE * context.store.get_usage().free_bytes:
+            with suppress(InsufficientMemoryError):
+                allocation = context.store.allocate(_LANDING_INTENT, [listing.byte_count])
+                region = fetch.resources.enter_context(allocation).table
         min_stored_bytes = [0 if region else math.inf]
         recipient = Recipient(Callback(self._record_report), min_stored_bytes, region=region)
         arguments = (stream, request.describe_object(), f"destination node {node}", recipient)

@@ -20,6 +20,8 @@ class PartitionShards(Struct, frozen=True):
     groups: tuple[tuple[Shard, ...], ...]
     # The most nodes to name for each group.
     node_count: int
+    # Whether their pull is still making copies.
+    is_replicating: bool = False
 
 
 class Partitioning(Struct, frozen=True):
