@@ -15,7 +15,8 @@ from shardwire.working_memory import limit_arenas, release_free_memory
 # Pages that the kernel has not merged into huge ones take 0.2% of their size in each process's
 # page tables, which would add up to a tenth of the store on a large node.
 _MAX_PAGE_TABLE_KIB = 64 << 10
-_TRIM_MILLISECONDS = 5000
+# A pull that follows sooner reuses the heap. Faulting it in again costs a sort a fifth more.
+_TRIM_MILLISECONDS = 30_000
 
 
 class ProcessSettings(NamedTuple):

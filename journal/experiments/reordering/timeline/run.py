@@ -33,6 +33,7 @@ CASES = {
 
 def run_case(system, predicate, case, node_count):
     system.prepare_run()
+    time.sleep(6 * ("idle" in case))
     case, *settings = case.split(",")
     system.pull_options, path = CASES[case], Path(os.environ["TIMELINE"])
     Path(f"{path}.settings").write_text(" ".join(settings))
@@ -116,7 +117,7 @@ def main():
             stack.callback(profiler.send_signal, 2)
         for case in cases * run_count:
             runs[case].append(run_case(system, predicate, case, node_count))
-        for seconds in (0, 6) if os.environ.get("MEMORY") else ():
+        for seconds in (0, 31) if os.environ.get("MEMORY") else ():
             time.sleep(seconds)
             texts = (
                 Path(f"/proc/{pid}/smaps_rollup").read_text() for pid in system._nodes[-1].bulk_pids

@@ -38,6 +38,7 @@ from shardwire.transfer.shuffle.staging import Fragments, open_fragments
 _LANDING_INTENT = "fragments"
 # The last free bytes of a node are left to writes.
 _MAX_FREE_SHARE = 1 / 4
+_SORTED_BYTES_PER_CORE_SECOND = 100e6
 
 
 def serve_fragments(
@@ -118,7 +119,10 @@ class Exchange:
         for start, node in tasks.staged_nodes.items():
             starts[node].append(start)
         stream_plan = (self.source_link if self._link.path.rate is None else self._link).plan
-        options = stream_plan.build_options(self.is_compressed)
+        # Sorts delay the readers, which to a sender looks like a busy link.
+        rate = max(link.path.rate or 0 for link in (self.source_link, self._link))
+        has_idle_cores = rate < self._context.config.core_count * _SORTED_BYTES_PER_CORE_SECOND
+        options = stream_plan.build_options(self.is_compressed and has_idle_cores)
         bucket_count = len(tasks.plan.buckets.partitions)
         # Each node begins with another one, which evens out the load.
         for node in sorted(starts, key=lambda node: (node < own_node, node)):
