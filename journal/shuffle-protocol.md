@@ -9,6 +9,8 @@ a sample. Nodes stage an ordinary pull as fragments, and one core builds each bu
 output stripes are in one plan, so the coordinator's holdings, failover, copies, assembly and commit
 apply to both. The coordinator gained one command, `MeasureBuckets`.
 
+[A later entry](shuffle-pipeline.md) changes the staging, the exchange and the limits for slow nodes and large rows.
+
 Unless stated otherwise, figures are medians of five runs of 8 million sensor events (707 MB, 192 MB
 stored), from 2 nodes onto 2 with one copy and TLS. All four nodes shared four cores of a busy machine,
 so times there are ratios of CPU time. [The performance page](../docs/performance.md) has the peers.
