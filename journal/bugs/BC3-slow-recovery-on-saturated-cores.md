@@ -37,3 +37,6 @@ lasts from about 8 to 18 s. Each figure is one run, on five cores that other job
 | Before | Timeouts | Timeouts, in the finder's run |
 | New locks | Timeouts | 0.9 s |
 | New locks and initial limit | 11.6, 1.3 and 10.6 s | |
+
+With the [node's queue](../command-queue.md), one run on four cores had a p99 of 4.2 s for updates and
+2.7 s for deletes, and under 2 s for reads, queries and new pulls. The profile's six cores were not tried.

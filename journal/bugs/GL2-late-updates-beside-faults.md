@@ -11,3 +11,4 @@
 - **Test:** `test_commands_are_prompt_beside_faults`, which needs `--full-scale` and is expected to fail.
   In one run on a busy machine, the p99 was 5.5 s for updates (15 of 78 late) and 6.3 s for deletes.
 - **Cost:** None.
+- **Later:** A trace [rules out admission](../command-queue.md#why-updates-are-late-in-the-chaos-runs-gl2).

@@ -17,3 +17,6 @@
   slower answers can delay or prevent it. Weighting samples by their duration was not tried: it could
   report workers that are only overloaded, and needs runs of the overload tests. The case keeps its
   non-strict xfail mark.
+- **Later:** An interval above 1.25 s counts as two samples (`test_slow_answers_do_not_delay_the_detection`).
+  The cluster test passed three runs with an earlier form of that, but also three without, so the fix is
+  unproven and the mark stays.

@@ -15,3 +15,5 @@
 - **Test:** `test_burst_of_pulls_is_accepted_promptly`, expected to fail. In one run, on a busy
   machine, acceptance took up to 7.4 s and other commands 0.7 s. On five cores of a busier machine it
   took 12.6 and 15.3 s with the fix of ZH1, and 15.6 s without. Other commands took up to 2.1 s.
+- **Later:** With the [node's queue](../command-queue.md), a script's last acceptance took 3.4 and 3.7 s on
+  four cores. The entry node's control process used 2.3 to 2.5 s of CPU time by then, which alone exceeds 2 s.

@@ -1,4 +1,4 @@
-# ZH1: The queued pulls of many users all started at once (the delay is partly open)
+# ZH1: The queued pulls of many users all started at once
 
 - **Found by:** A model that checked histories.
 - **Symptom:** After `max_transfers` rose, 14 of the 300 pulls of 20 users failed as stalled, and an
@@ -22,5 +22,6 @@
 - **Cost:** If four or more users start pulls through one node at once, the third and later ones
   share slots. With more than eight, even a user's only pull can wait for its turn. No limit covers a
   whole cluster.
-- **Still open:** On five cores of a busy machine, all 300 pulls committed in five runs of five. In
-  one, an update took 5.8 s against the test's limit of 5 s, so the test keeps its non-strict mark.
+- **Later:** The [node's queue](../command-queue.md) replaced the pacers. In three runs on four cores, the
+  slowest update took 2.0, 2.7 and 3.5 s against the test's limit of 5 s, so the test has no mark. The
+  README lists the excess over 2 s with JO31.
