@@ -15,7 +15,10 @@ from tests.polling import wait_until
 BUDGET_BYTES = 64 << 20
 
 
+@pytest.mark.exclusive
 def test_repair_beside_worker_restarts_stays_within_ten_points_of_mean():
+    """JO26: the drain waits 10 s for the workers, which need longer on overloaded cores."""
+
     def list_used_bytes():
         return [node.used_bytes for node in client.get_status().nodes[:4]]
 
