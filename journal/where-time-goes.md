@@ -117,7 +117,7 @@ No command failed. The samples cover the pull, its replication and its check.
 | Aggregate of the newest 1%, 46 GB at the source | **3,208** | **35,268** | 62 | 481 |
 | Full scan | **3,091** | **31,241** | | |
 
-The scans' delay is undiagnosed (HS1). After the stream no source was saturated: the busiest used 4.3 of 8 cores, and no worker over half a core.
+The scans' delay is undiagnosed (MJ1). After the stream no source was saturated: the busiest used 4.3 of 8 cores, and no worker over half a core.
 
 275 GB partitioned and sorted, again as the first pull: **38.0 s**. That is 3.4 GB for each receiver, half as much as before, so it shows no gain for
 each byte. A plain pull's rate would give about 4 s. Cold connections and processes are part of it, and I did not separate them.

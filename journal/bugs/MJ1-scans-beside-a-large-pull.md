@@ -1,4 +1,4 @@
-# HS1: scans of the newest rows queue beside a large pull
+# MJ1: scans of the newest rows queue beside a large pull
 
 Seen once, on [100 machines](../where-time-goes.md#3-tb-from-100-machines-onto-80-at-7f70aae2). The cause is unknown, and no local test reproduces it.
 No machine was saturated after the stream, so the candidates are waits: the admission queue of the callers' nodes, the limit
