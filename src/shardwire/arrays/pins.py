@@ -34,6 +34,7 @@ from shardwire.column_spec import ColumnSpecs
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PinReleasedError
 from shardwire.limits import MAX_COLUMN_NAME_BYTES, check_limit
 from shardwire.model import Version, get_original_id
+from shardwire.schema import compute_cache_weight
 from shardwire.subset import KeySet, Subset
 
 PIN_PREFIX = "pins/"
@@ -51,6 +52,7 @@ KEY_UPLOAD_PREFIX = "key-uploads/"
 MAX_PIN_BATCH_SIZE = 32
 # The default stall_timeout, for the pins that release 0.5.0 stored.
 DEFAULT_SLOT_TTL_SECONDS = 60.0
+_MAX_WRITTEN_PIN_COUNT = 512
 
 # What a transfer uses its pin for. "planning" is a dry run.
 PinPhase = Literal["planning", "queued", "sending", "committing", "committed"]
@@ -154,7 +156,11 @@ class _WrittenPin(NamedTuple):
 
 # The transfers' pins as this process last wrote them, by catalog epoch and ID. The next write needs
 # no read, because it compares both revisions.
-_written_pins: MutableMapping[tuple[str, str], _WrittenPin] = TTLCache(1024, ttl=5.0)
+_written_pins: MutableMapping[tuple[str, str], _WrittenPin] = TTLCache(
+    _MAX_WRITTEN_PIN_COUNT,
+    ttl=5.0,
+    getsizeof=lambda written: compute_cache_weight(written.version.schema, _MAX_WRITTEN_PIN_COUNT),
+)
 
 
 async def acquire_pin(
