@@ -109,6 +109,23 @@ late ones. It doubles the coordinator's CPU time in the model, to 3.7 s.
 receiver at a quarter of the rate, the pull took 14.44 s before and 12.77 s after. Equal links took 10.4 s,
 so the limit is 12.8 s.
 
+## Results
+
+An idle EPYC with 32 vCPUs, TLS and etcd. All rows were checked, except in the burst.
+
+| Case | Result | Target |
+|---|---|---|
+| 64 → 24 at 50 Mbit/s, a range of 12 GB, alternately with Flight's 7.98 s; the host was busy | 1.23, 1.42, 1.34 s: **6.0x**. Release 0.3.0 had 1.07 s; the cause is not known | 7x |
+| The same from 6.1 GB, alone, before the last three changes | 0.64, 0.66, 0.69 s, where the links need 0.48 s | |
+| Its scattered 30% | 2.12 to 2.15 s: **1.5x** of Flight's 3.25 s, calculated from its 6.39 s at 12 GB | 1.65x |
+| Replicated over visible for those two | 1.81 to 1.89; **2.02 to 2.14** | 2.0 |
+| 100 rows, 64 → 24, 1 Gbit/s, alternately with Flight's 57 ms | **87, 93, 81 ms** | 60 ms |
+| One of 8 receivers at a quarter of 40 Mbit/s, three platforms at once | **1.16x, 1.20x, 1.27x** | 1.15x |
+| A receiver lost at 90%, 20 Mbit/s, one run on four cores of a Xeon | Adds 2.24 s | 2.1 to 2.3 s |
+| 400 pulls at once, with [the queue](command-queue.md) | Accepted in **2.57, 2.66 s**; replicated in 7.3 s, against 14.5 s | 2 s |
+
+The scattered slice's wire bytes alone need 1.94 s, so 1.65x needs fewer bytes. Twelve pulls were not measured.
+
 ## Not built
 
 | Option | Gain | Reason |

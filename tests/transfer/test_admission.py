@@ -59,6 +59,9 @@ def test_silent_destination_keeps_its_second_copy_but_not_its_slot():
         # The barrier keeps the pull in the phase in which the source last hears of a short job.
         lab.pull("mother", "events", transfer_id="barrier.silent", stall_timeout=6)
         wait_until(lambda: [pin.phase for pin in mother.list_outbound()] == ["committing"])
+        # A node that outlives the other by seconds would lower the pin's phase again.
+        for node in platform.list_nodes("lab"):
+            node.pause()
         for node in platform.list_nodes("lab"):
             node.kill(wipe=True)
 
