@@ -1,6 +1,7 @@
 import asyncio
+import gc
 import threading
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 import pytest
 
@@ -167,6 +168,31 @@ def test_late_response_does_not_reach_the_next_async_call(servers):
             return await client.call_data(servers.address, ECHO, Text("next"), timeout=TIMEOUT)
 
     assert asyncio.run(run_calls()) == Text("next")
+
+
+def test_discarded_speculation_that_fails_logs_nothing(servers, control_client, caplog):
+    has_started = asyncio.Event()
+
+    async def fail_on_cancellation(request, caller):
+        has_started.set()
+        with suppress(asyncio.CancelledError):
+            await asyncio.Event().wait()
+        raise CatalogUnavailableError("the speculation failed")
+
+    async def refuse_request(*_):
+        await has_started.wait()
+        raise PermissionDeniedError("the token is revoked")
+
+    servers.control.register(CUSTOM, fail_on_cancellation, may_speculate=True)
+    servers.control._predict_caller = lambda _: Prediction(Caller(Access.USER, "a"), lambda: True)
+    servers.control._admit_request = refuse_request
+
+    # The second call proves that the first one's speculation has ended.
+    for _ in range(2):
+        with pytest.raises(PermissionDeniedError):
+            control_client.call(CUSTOM, Text())
+    gc.collect()
+    assert "the speculation failed" not in caplog.text
 
 
 def test_speculative_result_needs_a_valid_token_and_an_unchanged_record(servers, control_client):

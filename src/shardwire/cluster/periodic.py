@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from shardwire.errors import ShardwireError
+from shardwire.futures import ignore_exception
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +36,7 @@ async def wait_with_checks(
 ) -> Result:
     """Return the result of `work`. An error from `run_check` cancels it."""
     task = asyncio.ensure_future(work)
+    ignore_exception(task)
     try:
         while not (await asyncio.wait([task], timeout=interval_seconds))[0]:
             await run_check()

@@ -22,6 +22,7 @@ from shardwire.errors import (
     OverloadedError,
     PermissionDeniedError,
 )
+from shardwire.futures import ignore_exception
 from shardwire.limits import (
     MAX_BUFFERED_REQUEST_BYTES_PER_USER,
     MAX_REQUEST_BYTES,
@@ -250,6 +251,7 @@ class ControlServer:
         else:
             body = await _read_body(request)
             speculation = asyncio.ensure_future(route.respond(body, prediction.caller))
+            ignore_exception(speculation)
             try:
                 _, caller = await self._admit_request(request, stream, route)
                 result = await (
