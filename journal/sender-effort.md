@@ -27,6 +27,23 @@ A shared Xeon, 4 + 4 cores, 30% of `events`, a shaped link. Seconds for a pull:
 On 6 + 6 cores at 10 Gbit/s: Flight 1.138, 0.5.0 0.505, effort 0 0.517, effort 1 0.460, the rule 0.478.
 Other work shared the machine, so differences of a few percent mean nothing.
 
+## Without an estimate
+
+At 10 Gbit/s that rule was 10% behind effort 1. A trace of each part showed why: the backlog cannot exceed the
+socket's buffer, and the congestion window overstates a stream's rate, so a stream that blocked at effort 0 saw
+only 2 to 5 ms. Each gather also drained the socket, which lowered the effort although other streams kept the
+link busy. Sampling before the gather alone changed nothing.
+
+[traced_pulls.py](experiments/streams/traced_pulls.py), events, 30%, medians of five in ms, with the wire MB:
+
+| Rule | 10 Gbit/s, 8 + 8 idle cores | 1.5 Gbit/s, 3 + 3 busy cores |
+|---|---|---|
+| Effort 1; effort 3 | 396 (343) | 778 (123) |
+| The estimated backlog | 428 (398) | 743 (122) |
+| Rise if the last chunk outlasts the gather; fall if the link keeps up with a chunk | | 827 (141): it rises too slowly |
+| Rise after a blocked write; the same fall | 476 (488), and 410 (398) without the tolerance | |
+| **Both rises** | 398 (374) | 720 (119) |
+
 ## Limits
 
 [Streams](streams.md) have since replaced the tuner, and removed the cost without shaping.

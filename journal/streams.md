@@ -143,6 +143,8 @@ switch queue enough to make their senders pause.
 
 ## Limits
 
+[What a byte costs a sender](per-byte-costs.md) continues from here.
+
 - The fetch pool remains. It bounds a receiver's threads over hundreds of pulls, and runs the hedging timers.
 - Repair and reads use the protocol with one chunk for each request.
 - A first pull on 16 + 16 cores took 0.40 s against 0.23 s for the second, with handshakes, forks and fresh pages.
