@@ -54,6 +54,34 @@ other part exceeds 7%.
 
 The gather's output is unchanged, byte for byte. A first start compiles for 38 s on eight cores.
 
+All kernel changes together, in eight processes, as the old CPU time over the new. **Wide tables and sparse
+events got slower,** probably from the calls for each tile and the single way to skip nulls. I kept the
+design for its gain on dense slices and text, and because it has one path where there were three.
+
+| Case | Gather | Filter | Sizing |
+|---|---|---|---|
+| Events, 30% and 7.5% | 1.21, 0.95 | 1.61, 1.63 | 1.10, 1.10 |
+| High entropy, 30% | 1.35 | 1.63 | 1.18 |
+| 202 columns, 30% and 7.5% | 0.95, 0.84 | 1.37, 1.45 | 1.06, 0.96 |
+
+Whole pulls, in ms with their ranges, and the speedup over Flight. The two columns are from different hosts, and
+the second includes the shorter fixed steps of the same hours. The first row's "before" had a busy host.
+
+| Case | Before | Sender's CPU s | After | Sender's CPU s |
+|---|---|---|---|---|
+| Events 30%, 8 + 8 | 329 (308 to 524), 1.39 | 2.02 | 246 (236 to 268), 1.82 | 1.42 |
+| 7.5% | 194 (163 to 203), 1.07 | 0.84 | 149 (146 to 159), 1.18 | 0.70 |
+| Events 30%, 16 + 16 | 257 (219 to 292), 1.25 | 2.15 | 222 (192 to 227), 1.37 | 1.84 |
+| 7.5% | 171 (148 to 179), 0.83 | 0.89 | 166 (144 to 172), 0.83 | 0.84 |
+| High entropy 30%, 8 + 8 | 361 (350 to 435), 1.08 | 2.16 | 312 (275 to 339), 1.04 | 1.83 |
+| 7.5% | 213 (184 to 243), 0.75 | 1.08 | 167 (154 to 199), 0.77 | 0.82 |
+| Events 30%, 4 + 4 | 373 (358 to 432) | 1.29 | 428 (412 to 435) | 1.39 |
+| 2 + 2 | | | 623 (600 to 648) | 1.15 |
+| 8 + 8 at 10 Gbit/s | 414 (387 to 473) | 2.13 | 387 (366 to 471) | 2.26 |
+
+The loss on 4 + 4 cores is unexplained; that pair was not alternated. At 25 Gbit/s the cores are the limit, and the
+streams use about 80% of the link. The final rule was not timed there; the old rule and another variant sent everything at effort 0.
+
 ## Wrong guesses and rejected designs
 
 | Attempt | Result |
