@@ -41,6 +41,8 @@ from shardwire.model import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.store.ranges import merge_ranges
 
+_MAX_DESCRIPTION_ATTEMPTS = 3
+
 
 def register_control(context: ControlContext) -> None:
     queue = get_commit_queue(context)
@@ -68,11 +70,17 @@ async def describe_array(
     context: ControlContext, request: DescribeRequest, caller: Caller
 ) -> DescribedVersion:
     await authorize_array(context, caller, "read", request.array)
-    version, hints = await asyncio.gather(
-        load_whole_version(context, caller, request.array, request.version_name),
-        _load_hints(context),
-    )
-    losses = await _find_losses(context, version, hints, request.version_name and version.id)
+    # Repair can replace a damaged shard meanwhile. Its successor lacks the same rows.
+    for _ in range(_MAX_DESCRIPTION_ATTEMPTS):
+        version, hints = await asyncio.gather(
+            load_whole_version(context, caller, request.array, request.version_name),
+            _load_hints(context),
+        )
+        name = request.version_name and version.id
+        results, has_replaced_shard = await _check_shards(context, version, hints, name)
+        if not has_replaced_shard:
+            break
+    losses = _merge_losses(version, results)
     # The namespace is a former name, which the caller may not be allowed to read.
     version = replace(version, namespace="")
     if caller.kind is not Access.USER:
@@ -124,10 +132,12 @@ async def _load_hints(context: ControlContext, silent_nodes: Iterable[int] = ())
     return StoreHints(silent.union(marked_nodes), silent)
 
 
-async def _find_losses(
-    context: ControlContext, version: Version, hints: StoreHints, version_name: str | None = None
-) -> Losses:
-    results, _ = await _check_shards(context, version, hints, version_name)
+async def _find_losses(context: ControlContext, version: Version, hints: StoreHints) -> Losses:
+    results, _ = await _check_shards(context, version, hints)
+    return _merge_losses(version, results)
+
+
+def _merge_losses(version: Version, results: dict[Shard, Losses]) -> Losses:
     offsets = accumulate((shard.row_count for shard in version.shards), initial=0)
     lost, unavailable = list[RowRange](), list[RowRange]()
     for shard, offset in zip(version.shards, offsets, strict=False):

@@ -1,0 +1,9 @@
+# EL3: `describe` omitted the lost rows of a shard that was just being repaired
+
+- **Symptom:** In one run of `test_only_rows_that_neither_cluster_has_are_lost`, a description had no
+  `lost_ranges`, although the previous one had.
+- **Cause:** Found by reading the code. The check ignores a shard that was replaced meanwhile, because its
+  copies were freed. Repair replaces a damaged shard just after replication ends.
+- **Fix:** The description starts again from the new version, up to three times.
+- **Limit:** A status still omits such a shard from `lost_row_count` for that one call.
+- **Test:** `tests/maintenance/test_described_losses.py`.

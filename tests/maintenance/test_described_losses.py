@@ -1,0 +1,29 @@
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+from shardwire.maintenance.losses import control
+from shardwire.maintenance.losses.messages import Losses
+from shardwire.model import Shard
+
+
+def test_description_has_the_losses_of_a_shard_that_repair_replaces_meanwhile(monkeypatch):
+    old, new = (Mock(shards=[Mock(Shard, row_count=10)], pending_transfer=None) for _ in range(2))
+
+    async def check_shards(context, version, hints):
+        return {version.shards[0]: Losses([(0, 4)])}
+
+    for name, value in {
+        "authorize_array": AsyncMock(),
+        "_load_hints": AsyncMock(),
+        "load_whole_version": AsyncMock(side_effect=[old, new]),
+        "find_version": AsyncMock(return_value=new),
+        "_check_suspect_shards": check_shards,
+        "replace": lambda version, **_: Losses(),
+        "DescribedVersion": lambda **fields: fields,
+        "asdict": lambda value: {"lost_ranges": value.lost_ranges} if value.lost_ranges else {},
+    }.items():
+        monkeypatch.setattr(control, name, value)
+
+    description = asyncio.run(control.describe_array(Mock(), Mock(version_name=None), Mock()))
+
+    assert description == {"lost_ranges": [(0, 4)]}
