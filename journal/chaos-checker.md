@@ -314,3 +314,8 @@ With three runs at once on five cores of a machine at a load of about 50, the sh
 times of four on calls that timed out. The seed with long outages failed once, on pulls with
 `stall_timeout=0.5` (JO23), so its short timeout is 8 s, which is still below its outages. One run at
 a time passed three times of three.
+
+## An open false report
+
+One run reported that "the pulled rows were never read". A client was killed while it waited for a refresh, and the array was
+read and dropped before any status showed the commit. That read equalled the replaced rows, so the checker did not attribute it to the refresh.
