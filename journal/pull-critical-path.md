@@ -43,7 +43,7 @@ stored record. If a read shows that the write was lost, it forgets the receivers
 - **No published row is freed.** An assignment that is not early belongs to the recorded plan, so it may
   free early rows. An early one frees nothing of the other kind, because a restarted worker cannot know
   that it is stale.
-- **No memory is left.** Early rows have the attempt's intent. A later plan sends its release to all nodes.
+- **No memory is left for good.** Early rows have the attempt's intent, so collection frees them at the latest ([EP1](bugs/EP1-early-rows-outlive-their-plan.md)).
 - **A drain** waits only for recorded plans. The plan's write still compares the membership.
 
 Pulls that partition or sort wait for their plan, as before.

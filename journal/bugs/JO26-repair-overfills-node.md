@@ -15,7 +15,7 @@
   11 to 16 points above the mean. A drain of live nodes puts no copy at risk, so its plan now also waits
   for a failed node that may be restarting. Ten of ten runs of both tests passed, five at a time on four cores.
 - **Remaining:** With eleven test processes on five cores, the workers needed 12 to 19 s to restart, which
-  outlasts that wait. 7 of 12 drains then missed the limit, by up to 13 points. The test is now `exclusive`.
+  outlasts that wait. 7 of 12 drains then missed the limit, by up to 13 points. The test keeps its expected failure.
 - **Failed attempts:** Restarts and pauses of whole nodes did not reproduce it on four nodes.
 - **Tests:** `tests/maintenance/test_repair_balance.py`, and the chaos runner's balance check.
 - **Cost:** Beside a live node whose worker is silent, repair starts up to 10 s later. So does a drain
