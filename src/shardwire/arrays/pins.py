@@ -34,7 +34,6 @@ from shardwire.column_spec import ColumnSpecs
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PinReleasedError
 from shardwire.limits import MAX_COLUMN_NAME_BYTES, check_limit
 from shardwire.model import Version, get_original_id
-from shardwire.schema import compute_cache_weight
 from shardwire.subset import KeySet, Subset
 
 PIN_PREFIX = "pins/"
@@ -53,6 +52,8 @@ MAX_PIN_BATCH_SIZE = 32
 # The default stall_timeout, for the pins that release 0.5.0 stored.
 DEFAULT_SLOT_TTL_SECONDS = 60.0
 _MAX_WRITTEN_PIN_COUNT = 512
+# An entry counts once more for each this many bytes of its serialized schema.
+_WRITTEN_PIN_BYTES = 16 << 10
 
 # What a transfer uses its pin for. "planning" is a dry run.
 PinPhase = Literal["planning", "queued", "sending", "committing", "committed"]
@@ -159,7 +160,9 @@ class _WrittenPin(NamedTuple):
 _written_pins: MutableMapping[tuple[str, str], _WrittenPin] = TTLCache(
     _MAX_WRITTEN_PIN_COUNT,
     ttl=5.0,
-    getsizeof=lambda written: compute_cache_weight(written.version.schema, _MAX_WRITTEN_PIN_COUNT),
+    getsizeof=lambda written: min(
+        1 + len(written.version.schema) // _WRITTEN_PIN_BYTES, _MAX_WRITTEN_PIN_COUNT
+    ),
 )
 
 
