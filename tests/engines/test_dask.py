@@ -1,4 +1,5 @@
 import gc
+import threading
 from contextlib import suppress
 from decimal import Decimal
 
@@ -120,14 +121,18 @@ def test_invalid_arguments_leave_no_pin(lab, array_name):
     assert not is_pinned(lab, array_name)
 
 
-def test_scheduler_keeps_the_pin_while_it_can_recompute(lab, array_name, scheduler_client):
+def test_scheduler_keeps_the_pin_while_it_can_recompute(lab, array_name, cluster, scheduler_client):
     write_thirds(lab, array_name, EVENTS)
     frame = read_array(lab, array_name, columns=["event_id"])
     lab.write(array_name, {"id": [1]}, mode="replace")
     [original] = [pin.pin_id for pin in lab.list_outbound() if pin.array == array_name]
 
+    # The scheduler shares this process, so Dask would give it the original while that exists.
+    is_collected = threading.Event()
+    cluster.scheduler.loop.add_callback(is_collected.wait, 30)
     frame = frame.persist()
     gc.collect()
+    is_collected.set()
     wait_until(lambda: original not in [pin.pin_id for pin in lab.list_outbound()])
 
     assert is_pinned(lab, array_name)
