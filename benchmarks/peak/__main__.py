@@ -24,27 +24,28 @@ SCENARIOS = {
     "commands": ScenarioRunner.run_commands,
     "together": ScenarioRunner.run_together,
     "loaded": ScenarioRunner.run_loaded,
+    "sorted": ScenarioRunner.run_sorted,
     "alone": ScenarioRunner.run_alone,
     "sockets": ScenarioRunner.run_sockets,
 }
+# The commands of other scenarios update the sort key.
+DEFAULT_SCENARIOS = [name for name in SCENARIOS if name != "sorted"]
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("python -m benchmarks.peak", description=__doc__)
     add = parser.add_argument
-    add("--scenario", nargs="*", choices=SCENARIOS, default=list(SCENARIOS))
+    add("--scenario", nargs="*", choices=SCENARIOS, default=DEFAULT_SCENARIOS)
     add("--runs", type=int, default=3, help="rounds after the first, which is run 0")
     add("--node-gigabytes", type=float, default=6, help="the size of each source node's shard")
     add("--table", choices=EVENT_TABLES, default="events")
+    add("--first-filter", type=int, default=0, help="destinations take the twelve filters in turn")
     add("--seed", type=int, default=0)
     add("--start-time", type=float, default=0, help="wait for this Unix time, to align a fault")
     add("--flight", nargs="+", default=[], choices=VARIANTS, metavar="[striped-]flight-VARIANT")
     add("--flight-processes", type=int, nargs=2, default=[4, 2], metavar=("SOURCE", "DESTINATION"))
     add_deployment_arguments(parser, 64, DESTINATION_NODE_COUNTS)
-    arguments = parser.parse_args()
-    if len(arguments.destinations or arguments.destination_nodes) > len(DESTINATION_NODE_COUNTS):
-        parser.error(f"there can be at most {len(DESTINATION_NODE_COUNTS)} destinations")
-    return arguments
+    return parser.parse_args()
 
 
 def run_benchmark(stack: ExitStack, arguments: argparse.Namespace) -> Iterator[Report]:
@@ -56,6 +57,7 @@ def run_benchmark(stack: ExitStack, arguments: argparse.Namespace) -> Iterator[R
         stack,
         deployment,
         define_dataset(arguments.table, gigabytes, node_counts[0], arguments.seed),
+        arguments.first_filter,
     )
     yield {"nodes": node_counts, "gigabytes": gigabytes, "pulled_rows": runner.row_counts}
     rounds = {name: partial(SCENARIOS[name], runner) for name in arguments.scenario}

@@ -28,16 +28,23 @@ def summarize_seconds(seconds: Sequence[float]) -> Report:
 
 
 class ScenarioRunner:
-    def __init__(self, stack: ExitStack, deployment: Deployment, dataset: Dataset):
+    def __init__(
+        self, stack: ExitStack, deployment: Deployment, dataset: Dataset, first_filter: int = 0
+    ):
         self._stack = stack
         self._deployment = deployment
-        self._predicates = build_pull_predicates(dataset)[: len(deployment.destinations)]
+        self._predicates = build_pull_predicates(dataset)
+        self._predicate_indices = [
+            (first_filter + index) % len(self._predicates)
+            for index in range(len(deployment.destinations))
+        ]
         self._source = load_array(deployment, deployment.source, dataset, self._predicates)
         self._clients = Clients(stack, deployment, self._source)
         self._flight_pulls: list[FlightPull] = []
         # Those of the last round of pulls.
         self._wire_bytes: list[int] = []
-        self.row_counts = [summary.row_count for summary in self._source.expectation.pulls]
+        self._expected = [self._source.expectation.pulls[i] for i in self._predicate_indices]
+        self.row_counts = [summary.row_count for summary in self._expected]
         # The commands of all rounds that overlapped pulls or their replication.
         self.loaded_outcomes: list[Outcome] = []
 
@@ -60,7 +67,8 @@ class ScenarioRunner:
             deployment.workers.run_on_hosts(writes, Any)
         for index, destination in enumerate(deployment.destinations):
             hosts = (tuple(source_hosts), tuple(destination.hosts))
-            options = (process_counts, deployment.flight_tls_directory, self._predicates[index])
+            predicate = self._predicates[self._predicate_indices[index]]
+            options = (process_counts, deployment.flight_tls_directory, predicate)
             self._flight_pulls.append(FlightPull(index, *hosts, *options))
         self._flight_processes = [
             self._stack.enter_context(create_process_pool(1)) for _ in self._flight_pulls
@@ -70,7 +78,7 @@ class ScenarioRunner:
     def run_flight(self, system: str) -> Report:
         with self._deployment.measure_cpu() as report:
             seconds = self._call_flight("transfer_slice", system)
-        check_equal(self._call_flight("release_result", system), self._source.expectation.pulls)
+        check_equal(self._call_flight("release_result", system), self._expected)
         return summarize_seconds(seconds) | report
 
     def run_sockets(self) -> Report:
@@ -108,6 +116,10 @@ class ScenarioRunner:
         pulls, report = self._pull_together()
         return self._finish_pulls(pulls) | report
 
+    def run_sorted(self) -> Report:
+        pulls, report = self._pull_together(is_sorted=True)
+        return self._finish_pulls(pulls) | report
+
     def run_loaded(self) -> Report:
         with self._clients.run_schedule(TRANSFER_TIMEOUT // 4) as outcomes:
             # The pulls start with the second burst.
@@ -124,14 +136,15 @@ class ScenarioRunner:
         ]
         return [future.result() for future in futures]
 
-    def _create_pulls(self) -> list[Pull]:
-        return [Pull(cluster, index) for index, cluster in enumerate(self._deployment.destinations)]
+    def _create_pulls(self, is_sorted: bool = False) -> list[Pull]:
+        pairs = zip(self._deployment.destinations, self._predicate_indices, strict=True)
+        return [Pull(cluster, index, is_sorted) for cluster, index in pairs]
 
     def _wait_until_visible(self, pull: Pull) -> None:
         pull.wait_until_visible(self._source, self._predicates[pull.predicate_index])
 
-    def _pull_together(self) -> tuple[list[Pull], Report]:
-        pulls = self._create_pulls()
+    def _pull_together(self, is_sorted: bool = False) -> tuple[list[Pull], Report]:
+        pulls = self._create_pulls(is_sorted)
         with self._deployment.measure_cpu() as report:
             report["start_time"] = round(time.time(), 2)
             map_concurrently(self._wait_until_visible, pulls)
