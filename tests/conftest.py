@@ -1,7 +1,9 @@
 """Fixtures that all test packages share."""
 
+import functools
 import gc
 import os
+import re
 import uuid
 from itertools import filterfalse, islice
 from types import SimpleNamespace
@@ -15,6 +17,8 @@ from shardwire.local import fork_server
 from tests.template_process import ForkedServer
 
 IDLE_CORE_COUNT = 5
+_CONTROL_ID = re.compile(r"(^|[-_])control($|-)")
+_CLUSTER_START = re.compile(r"LocalPlatform\(|\bstart_\w*platform\(|\bdeploy\w*")
 
 # The same examples in every run, and no failure because other tests use the cores.
 settings.register_profile(
@@ -24,9 +28,7 @@ settings.load_profile("repeatable")
 
 
 def pytest_addoption(parser):
-    parser.addoption(
-        "--controls", action="store_true", help="also run the control cases of tests/defects"
-    )
+    parser.addoption("--controls", action="store_true", help="also run the `control` cases")
     parser.addoption(
         "--full-scale", action="store_true", help="also run the tests that start 88 nodes"
     )
@@ -45,6 +47,25 @@ def pytest_configure(config):
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[start : start + IDLE_CORE_COUNT])
 
 
+def is_control(item):
+    """A case with the ID `control` omits its test's trigger, so it must always pass."""
+    return hasattr(item, "callspec") and _CONTROL_ID.search(item.callspec.id) is not None
+
+
+def select_controls(config, items):
+    controls = list(filter(is_control, items))
+    for item in controls:
+        item.own_markers = [marker for marker in item.own_markers if marker.name != "xfail"]
+    if not config.getoption("controls"):
+        config.hook.pytest_deselected(items=controls)
+        items[:] = filterfalse(is_control, items.copy())
+
+
+@functools.cache
+def is_cluster_started_by(path):
+    return _CLUSTER_START.search(path.read_text("utf-8")) is not None
+
+
 def is_long_and_independent(item):
     """Most such tests start a cluster of their own, and wait for its timeouts."""
     shared_names = {
@@ -52,7 +73,7 @@ def is_long_and_independent(item):
         for name, definitions in item._fixtureinfo.name2fixturedefs.items()
         if definitions[-1].scope != "function"
     }
-    return item.path.parent.name in ("cluster", "defects") and shared_names <= {
+    return is_cluster_started_by(item.path) and shared_names <= {
         "fork_from_template",
         "spread_small_arrays",
         "tmp_path_factory",
@@ -72,6 +93,7 @@ def order_for_workers(items, worker_count):
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
+    select_controls(config, items)
     if hasattr(config, "workerinput"):
         items[:] = order_for_workers(items, config.workerinput["workercount"])
     if os.geteuid() == 0:

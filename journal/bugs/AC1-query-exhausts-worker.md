@@ -14,6 +14,6 @@
 - **Failed attempts:** A limit for each extent alone. The shared budget without the allocator
   changes: 16 concurrent updates still took 3.4 GB.
 - **Test:** `test_query_of_a_reader_stays_within_node_memory`, `test_update_stays_within_node_memory`,
-  `tests/defects/test_many_threads.py` and `tests/scan/test_working_memory.py`.
+  `tests/overload/test_many_threads.py` and `tests/scan/test_working_memory.py`.
 - **Cost:** New limits, in docs/sql.md. With many cores and a small budget, fewer extents are
   evaluated at once. Speed on many cores was not measured.

@@ -9,6 +9,6 @@
   budget.
 - **Failed attempts:** With only that, another user's query took 2.7 s. Leases and mutations are now
   checked for size before any other work.
-- **Test:** `tests/defects/test_largest_requests.py`. It omits values and key sets of 1 GiB and
+- **Test:** `tests/overload/test_largest_requests.py`. It omits values and key sets of 1 GiB and
   payloads of 2 GiB.
 - **Cost:** One user has at most 256 MiB of control requests in a node.

@@ -5,5 +5,5 @@
 - **Cause:** The grammar check gave a quoted identifier no name.
 - **Fix:** A quoted name of a listed function is that function.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_quoted_functions.py`.
+- **Test:** `tests/expressions/test_quoted_functions.py`.
 - **Cost:** None.

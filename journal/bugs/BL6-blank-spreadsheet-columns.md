@@ -6,5 +6,5 @@
 - **Fix:** Blank names at the end whose columns are empty are omitted. A value in such a column is still
   an error.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_padded_csv.py`.
+- **Test:** `tests/files/test_padded_csv.py`.
 - **Cost:** None.

@@ -8,5 +8,5 @@
 - **Fix:** A node reports a target that has lost the vote without asking witnesses. That vote now includes
   all members, because a sample could evict a node of the majority.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_other_secret.py`.
+- **Test:** `tests/operations/test_other_secret.py`.
 - **Cost:** A heartbeat that finds another release calls every member, not six.

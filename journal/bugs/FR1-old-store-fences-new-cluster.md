@@ -6,5 +6,5 @@
   catalog as an empty replacement.
 - **Fix:** An identity that only the store names is provisional until the catalog confirms it. A
   node with one fences no other catalog, and its error names `store_directory`.
-- **Test:** `tests/defects/test_reused_stores.py`.
+- **Test:** `tests/operations/test_reused_stores.py`.
 - **Cost:** Only a node with its state directory fences an empty replacement.

@@ -5,5 +5,5 @@
   `store_directory`.
 - **Cause:** The fix of JO2 copied the store's identity into the new state directory.
 - **Fix:** A provisional identity (see FR1) is not saved there.
-- **Test:** `tests/defects/test_reused_stores.py`.
+- **Test:** `tests/operations/test_reused_stores.py`.
 - **Cost:** None.

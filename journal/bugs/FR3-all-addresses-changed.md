@@ -7,5 +7,5 @@
 - **Fix:** A node at a new address whose check fails writes that address to a separate key, which
   the others' checks use. Such a write also advances an old copy of the catalog, so its revision
   never counts as proof that the catalog is current.
-- **Test:** `tests/defects/test_changed_addresses.py`.
+- **Test:** `tests/operations/test_changed_addresses.py`.
 - **Cost:** A new internal catalog key, `.addresses/NODE`. The fix caused FS1.

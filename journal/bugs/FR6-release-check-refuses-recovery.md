@@ -7,6 +7,6 @@
   to report them as dead.
 - **Fix:** A node that only silent nodes outvote serves `recover`, which names them. With `--force`
   it records its own release, and joins.
-- **Test:** `tests/defects/test_surviving_release.py`.
+- **Test:** `tests/compatibility/test_surviving_release.py`.
 - **Cost:** By reading: if the catalog was lost too, its recovery restores the old release, and a
   second `recover --force` is needed.

@@ -5,5 +5,5 @@
   two catalogs.
 - **Cause:** That of OT8.
 - **Fix:** See OT8.
-- **Test:** `tests/defects/test_deleted_sqlite_file.py`.
+- **Test:** `tests/operations/test_deleted_sqlite_file.py`.
 - **Cost:** See OT8.

@@ -11,4 +11,4 @@
 - **Cost:** More requests can get `OverloadedError`, which clients retry.
 - **All buffers at once:** This took a node with a budget of 256 MiB to 2.6 GB, because validation
   copied each payload outside any budget. The store's allocation now comes first. Six runs of
-  `tests/defects/test_combined_buffers.py` peaked at 1.6 to 2.0 GB.
+  `tests/overload/test_combined_buffers.py` peaked at 1.6 to 2.0 GB.

@@ -9,7 +9,7 @@
   four nodes paused twice, the slowest of 96 pulls took 1.2 s.
 - **Failed attempts:** The shared client alone left 7 of 30 late. With the 0.6 s timeout, three
   timeouts in a row still took 2.4 s in some runs.
-- **Test:** `tests/defects/test_time_limits.py::test_keyed_pulls_are_prompt_beside_a_paused_node`,
+- **Test:** `tests/overload/test_time_limits.py::test_keyed_pulls_are_prompt_beside_a_paused_node`,
   `tests/scan/test_key_upload.py`.
 - **Cost:** Over a slow link, keys can be sent to one more node than needed. Two optional message
   fields.

@@ -9,6 +9,6 @@
 - **Fix:** An invalid host is refused with the command that expands a range. Removal pings the node,
   and the client retries while it is silent but not yet reported. A refresh gives added nodes the
   mean weight, and uses `"bytes"` if there are fewer nodes.
-- **Tests:** Three tests in `tests/defects/test_operations.py`, and
+- **Tests:** Three tests in `tests/operations/test_deployment_procedures.py`, and
   `tests/cli/test_provisioning.py`.
 - **Cost:** One more catalog read for each refresh.

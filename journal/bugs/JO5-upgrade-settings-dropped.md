@@ -8,6 +8,6 @@
 - **Fix:** All three add the settings to a directory whose `etcd.yaml` predates them. A SQLite
   cluster runs in that directory, so the upgrade has edited it; `add-node` says so if the setting is
   still absent.
-- **Tests:** `tests/cli/test_provisioning.py`, and two cases in `tests/defects/test_operations.py`
+- **Tests:** `tests/cli/test_provisioning.py`, and two cases in `tests/operations/test_deployment_procedures.py`
   that need release 0.2.0.
 - **Cost:** The added value is `"backups"`. Any other must be set in that directory too.

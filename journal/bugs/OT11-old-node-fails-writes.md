@@ -6,6 +6,6 @@
   it was the commit node of some arrays.
 - **Fix:** A member's record names its release, and commits go only to nodes of the sender's
   release. The old node still counts as alive until that report.
-- **Test:** `tests/cluster/test_release_routing.py`, and `tests/defects/test_mixed_releases.py`,
+- **Test:** `tests/cluster/test_release_routing.py`, and `tests/compatibility/test_mixed_releases.py`,
   which is skipped without the earlier release.
 - **Cost:** A new field, `release`, in member records. Each node writes it when it starts.

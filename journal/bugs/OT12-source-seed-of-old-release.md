@@ -5,6 +5,6 @@
   raised `VersionMismatchError`.
 - **Cause:** That error caused no failover.
 - **Fix:** The call tries the other seeds, and raises only if all have another protocol version.
-- **Test:** `tests/cluster/test_release_routing.py`, and `tests/defects/test_mixed_releases.py`,
+- **Test:** `tests/cluster/test_release_routing.py`, and `tests/compatibility/test_mixed_releases.py`,
   which is skipped without the earlier release.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** The event named only the backup's array.
 - **Fix:** Both arrays get an event.
 - **Tests:** `test_audit_log_names_array_that_restore_replaced` in
-  `tests/defects/test_backup_faults.py`.
+  `tests/backup/test_failover.py`.
 - **Cost:** None.

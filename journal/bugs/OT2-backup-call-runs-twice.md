@@ -8,5 +8,5 @@
 - **Fix:** The operation stores its outcome in the catalog before it releases the lock, and a
   repeated one returns that. Its commits compare the lock.
 - **Tests:** `test_finished_backup_operation_does_not_run_again` in
-  `tests/defects/test_backup_faults.py`.
+  `tests/backup/test_failover.py`.
 - **Cost:** One more catalog write for each call. GF1 covers a request that outlives the record.

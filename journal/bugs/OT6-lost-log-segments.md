@@ -6,6 +6,6 @@
 - **Cause:** Only the `origin` file decided whether a log was complete.
 - **Fix:** The store directory records each segment's size. A missing or shorter segment is a gap,
   also if later records have made it long enough again.
-- **Test:** `tests/defects/test_lost_log_segments.py`, `tests/catalog/test_lost_segments.py`.
+- **Test:** `tests/operations/test_lost_log_segments.py`, `tests/catalog/test_lost_segments.py`.
 - **Cost:** One sparse file in the store directory for each segment, and a few system calls for each
   record. Segments that 0.4.0 wrote are not checked.

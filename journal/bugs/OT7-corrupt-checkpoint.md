@@ -6,6 +6,6 @@
 - **Fix:** The revision and each entry have one. A damaged checkpoint covers no revision, so another
   holder's is used. If there is none, its intact entries remain for `--force`, provided that the
   file can be decoded.
-- **Test:** `tests/defects/test_corrupt_checkpoint.py`, `tests/catalog/test_checkpoint_file.py`.
+- **Test:** `tests/operations/test_corrupt_checkpoint.py`, `tests/catalog/test_checkpoint_file.py`.
 - **Cost:** Up to nine bytes an entry. A checkpoint of 0.4.0 is read unchecked until the next one
   replaces it.

@@ -15,6 +15,6 @@
 - **Failed attempt:** The first version fetched uncompressed metrics whenever requests were slow. On a
   busy 10 Mbit/s link they took half of the leader's bandwidth, and raised the p99 of commands from
   2.4 to 5.0 s to 5 to 37 s (three runs each). A member's status must now be prompt first.
-- **Test:** `tests/defects/test_slow_etcd_disk.py`.
+- **Test:** `tests/catalog/test_slow_etcd_disk.py`.
 - **Cost:** Three status requests, and up to six for metrics, in about 0.7 s, while catalog requests take
   over 0.2 s.

@@ -6,5 +6,5 @@
 - **Fix:** Each user has separate slots. Within them, arrays of different sizes take turns. The pull
   took 0.2 s.
 - **Test:**
-  `tests/defects/test_time_limits.py::test_burst_of_one_user_does_not_delay_another_users_pull`.
+  `tests/overload/test_time_limits.py::test_burst_of_one_user_does_not_delay_another_users_pull`.
 - **Cost:** Bursts of several users start more pulls at once.

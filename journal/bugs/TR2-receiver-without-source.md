@@ -7,6 +7,6 @@
 - **Fix:** The coordinator sums each receiver's time without progress while the source answers. A
   receiver with a fault loses its stripes to a holder whose time is shorter by a sixth of
   `stall_timeout` (1 to 5 s).
-- **Test:** `tests/defects/test_transfer_core.py::test_stripe_moves_from_receiver_without_source`.
+- **Test:** `tests/transfer/test_partial_cuts.py::test_stripe_moves_from_receiver_without_source`.
 - **Cost:** The started stripe is sent again. A stripe whose holders have all lost the source gets
   no further holder, and the pull fails as before.

@@ -6,6 +6,6 @@
   retry used the lost link.
 - **Fix:** After a failed call the owner lists the stripe through a random third node.
 - **Test:**
-  `tests/defects/test_transfer_core.py::test_pull_commits_across_cut_between_two_receivers`.
+  `tests/transfer/test_partial_cuts.py::test_pull_commits_across_cut_between_two_receivers`.
 - **Cost:** The commit waits for one 3 s timeout. `list_stripe_extents` has the new field
   `target_node`. Replication still needs the link, and `error` reports its stall.

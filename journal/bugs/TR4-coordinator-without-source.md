@@ -7,6 +7,6 @@
 - **Fix:** After failed calls, pins, releases, counts and key staging also go through a random other
   node (`transfer/relay.py`). The first response counts.
 - **Test:**
-  `tests/defects/test_transfer_core.py::test_pull_commits_if_only_coordinator_loses_source`.
+  `tests/transfer/test_partial_cuts.py::test_pull_commits_if_only_coordinator_loses_source`.
 - **Cost:** New `relay_*` endpoints between the nodes of one cluster. A refresh's probes for moved
   rows are not relayed.

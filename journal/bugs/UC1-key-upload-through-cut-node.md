@@ -7,5 +7,5 @@
 - **Fix:** A forwarding node gives up at its first failure after 3 s, and picks its fallbacks at
   random. The client checks its limit after each node.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_key_forwarding.py`.
+- **Test:** `tests/transfer/test_key_forwarding.py`.
 - **Cost:** None measured. Such a pull is still accepted about 4 s late.

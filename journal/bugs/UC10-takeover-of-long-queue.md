@@ -7,6 +7,6 @@
   if its pull were first in the queue.
 - **Fix:** A node takes over the running pulls first, and then the queued ones in order, four at a
   time. A successor inherits its position.
-- **Test:** `tests/transfer/test_queue_bursts.py` and `tests/defects/test_queue_takeover.py`,
+- **Test:** `tests/transfer/test_queue_bursts.py` and `tests/transfer/test_queue_takeover.py`,
   whose slowest update in 12 runs on five cores took 0.4 s.
 - **Cost:** The end of a long queue is without a coordinator for longer.

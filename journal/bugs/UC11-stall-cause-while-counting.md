@@ -6,5 +6,5 @@
   out.
 - **Fix:** Without a known fault, the status and the error name the unanswered count. A pull that
   waits for its slot has no cause.
-- **Test:** `tests/defects/test_count_stall_cause.py`.
+- **Test:** `tests/transfer/test_count_stall_cause.py`.
 - **Cost:** None.

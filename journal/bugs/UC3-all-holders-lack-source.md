@@ -10,6 +10,6 @@
   receivers, so the next stripe gets further holders only once this one is complete.
 - **Failed attempts:** The first fix added no holders while a source node was down, so the pull
   still failed then.
-- **Test:** `tests/defects/test_disconnected_receivers.py`.
+- **Test:** `tests/transfer/test_disconnected_receivers.py`.
 - **Cost:** The stripe is reserved on up to three times `replicas` nodes. With a source node down,
   the blocked stripes are received in sequence.

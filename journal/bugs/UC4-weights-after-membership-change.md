@@ -7,5 +7,5 @@
   counted members that cannot take rows.
 - **Fix:** A retry keeps the first attempt's nodes. The fallback also applies if the weighted nodes
   are draining, or unreachable for min(10 s, `stall_timeout`/3).
-- **Test:** `tests/defects/test_weighted_membership.py`.
+- **Test:** `tests/transfer/test_weighted_membership.py`.
 - **Cost:** Nodes with weight 0 then get rows.

@@ -10,6 +10,6 @@
   the same estimate, and a handle keeps the lowest `queue_position` that it has seen.
 - **Failed attempts:** Asking the coordinator alone still gave 0.02 if it had just been paused or
   killed, or the cluster restarted.
-- **Test:** `tests/defects/test_queued_cancellation.py` and `tests/transfer/test_elapsed_time.py`.
+- **Test:** `tests/transfer/test_queued_cancellation.py` and `tests/transfer/test_elapsed_time.py`.
 - **Cost:** The cancellation waits up to 1.5 s for a silent coordinator. The estimate includes clock
   skew, and omits the part of a whole cluster's downtime that exceeds the write interval.

@@ -8,5 +8,5 @@
 - **Fix:** A deferral ends an outage: waits then pause the timer, and reset it after one fetch
   timeout. A request to an unreachable node is no outage while another holder of its rows answers.
   Corrupt chunks and a full store still need a seal.
-- **Test:** `tests/defects/test_capped_sender_faults.py`.
+- **Test:** `tests/transfer/test_capped_sender_faults.py`.
 - **Cost:** If some rows have no live holder while others wait for the cap, the pull fails later.

@@ -11,6 +11,6 @@
 - **Failed attempts:** Counting only waits above a sixth of `stall_timeout`. With a receiver that was
   killed every 5.5 s and `stall_timeout=8`, three of ten pulls still ran without a row after 38 s.
   They now fail at the fifth kill.
-- **Test:** `tests/defects/test_capped_receiver_restarts.py`, `tests/transfer/test_crash_loops.py`.
+- **Test:** `tests/transfer/test_capped_receiver_restarts.py`, `tests/transfer/test_crash_loops.py`.
 - **Cost:** Two optional fields in the checkpoint. A crash loop ends a waiting pull at its fourth
   outage at the earliest.

@@ -7,5 +7,5 @@
 - **Fix:** The source returns a catalog revision at which the pinned version was current. The start
   orders only pulls from a 0.4.0 source, or across a recovery of the source's catalog.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_refresh_order.py`.
+- **Test:** `tests/transfer/test_refresh_order.py`.
 - **Cost:** An optional field in one message and two records.

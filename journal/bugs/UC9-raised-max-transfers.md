@@ -7,6 +7,6 @@
   again on the event loop.
 - **Fix:** A node combines its concurrent admissions for a destination: one read and one transaction
   serve up to 50 pins.
-- **Test:** `tests/transfer/test_queue_bursts.py` and `tests/defects/test_queue_admission.py`,
+- **Test:** `tests/transfer/test_queue_bursts.py` and `tests/transfer/test_queue_admission.py`,
   whose slowest update in 12 runs on five cores took 0.5 s.
 - **Cost:** None.

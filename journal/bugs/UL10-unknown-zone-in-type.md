@@ -5,5 +5,5 @@
 - **Cause:** The zone was never looked up.
 - **Fix:** It is, and an unknown one is refused.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_csv_arguments.py`.
+- **Test:** `tests/files/test_csv_arguments.py`.
 - **Cost:** None.

@@ -8,7 +8,7 @@
 - **Fix:** The event is part of the transaction, and the catalog records it whenever it learns of
   the commit.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_late_audit.py`.
+- **Test:** `tests/security/test_late_audit.py`.
 - **Cost:** A deletion of backups is recorded when it begins, also if it then fails.
 - **Other events:** A recovery whose reply is lost is recorded with `outcome="unknown"`
   (`test_recovery_without_reply_is_audited`). `send` needed no change, because the destination's

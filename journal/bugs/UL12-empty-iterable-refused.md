@@ -6,5 +6,5 @@
 - **Fix:** An empty list or tuple takes that of the array, the write or another shard. An empty
   iterator stays refused, because it cannot be told from an exhausted one.
 - **Failed attempts:** Accepting empty iterators caused WO1 and WO2.
-- **Test:** `tests/defects/test_empty_streams.py`.
+- **Test:** `tests/arrays/test_empty_streams.py`.
 - **Cost:** None.

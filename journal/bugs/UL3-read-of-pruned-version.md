@@ -8,6 +8,6 @@
 - **Fix:** Opening a read by version makes the same check. A client stops at its second failure to
   pin one record.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_pruned_versions.py`.
+- **Test:** `tests/arrays/test_pruned_versions.py`.
 - **Cost:** One more catalog read for a read by version, and a listing of the pins if it was
   replaced.

@@ -7,6 +7,6 @@
 - **Fix:** Null and decimal columns of dicts and pandas frames take the type of the array or the
   first batch, where that is exact.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_inferred_types.py`.
+- **Test:** `tests/arrays/test_inferred_types.py`.
 - **Cost:** Such an append takes two more control requests. A stream's first batch still sets its
   types.

@@ -5,5 +5,5 @@
 - **Cause:** sqlglot's tokenizer accepts a sign anywhere in an exponent.
 - **Fix:** A space is inserted after such an exponent, where it ends a number token.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_exponents.py`.
+- **Test:** `tests/expressions/test_exponents.py`.
 - **Cost:** Text with this pattern is tokenized twice.

@@ -6,5 +6,5 @@
 - **Cause:** `preserve_index=False` also omits the labels' types.
 - **Fix:** They are recorded whenever a trial conversion restores the labels exactly.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_pandas_round_trip.py`.
+- **Test:** `tests/files/test_pandas_round_trip.py`.
 - **Cost:** One more conversion of an empty frame.

@@ -5,5 +5,5 @@
 - **Cause:** Arrow records dtype names that pandas cannot parse.
 - **Fix:** Such names are not recorded.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_pandas_round_trip.py`.
+- **Test:** `tests/files/test_pandas_round_trip.py`.
 - **Cost:** These columns come back with pandas' default types.

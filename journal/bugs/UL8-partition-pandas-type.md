@@ -5,5 +5,5 @@
 - **Cause:** The files' pandas metadata still named the original type.
 - **Fix:** A partition column's pandas type is reset.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_pandas_round_trip.py`.
+- **Test:** `tests/files/test_pandas_round_trip.py`.
 - **Cost:** None.

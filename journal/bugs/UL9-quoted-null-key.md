@@ -5,5 +5,5 @@
 - **Cause:** A quoted empty field is the empty string.
 - **Fix:** In such a file it is null, unless the array's column is text.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_csv_arguments.py`.
+- **Test:** `tests/files/test_csv_arguments.py`.
 - **Cost:** None.

@@ -10,6 +10,6 @@
   store. Until then, the node's copies count as under-replicated and its health check fails.
 - **Failed attempts:** The first fix only corrected the status. An automatic restart would lose every
   row if all nodes are affected.
-- **Test:** `tests/defects/test_deleted_store_files.py`, `tests/store/test_deleted_files.py`.
+- **Test:** `tests/operations/test_deleted_store_files.py`, `tests/store/test_deleted_files.py`.
 - **Cost:** A thread, four `stat` calls for each check, and one more lock acquisition for each
   allocation. Recreation needs 2 MiB of shared memory and a second index. It requests no huge pages.

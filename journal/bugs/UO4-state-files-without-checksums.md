@@ -9,6 +9,6 @@
   absent, and a damaged `truncation` as a gap in the log. A damaged `catalog-state` is replaced by
   the store's copy, or else is an error that names the file.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_damaged_state_files.py`, `tests/catalog/test_state_files.py`.
+- **Test:** `tests/operations/test_damaged_state_files.py`, `tests/catalog/test_state_files.py`.
 - **Cost:** The files have a 12-byte header, which 0.4.0 cannot read. Files without it are still
   read.

@@ -8,5 +8,5 @@
 - **Fix:** Each poll of a job that uses the directory also probes it. While a probe is 20 s overdue,
   those jobs fail as on a node that is down, and name the directory.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_unresponsive_backup_directory.py`.
+- **Test:** `tests/backup/test_unresponsive_directory.py`.
 - **Cost:** A `statvfs` and a listing for each poll. The first call waits 20 s.

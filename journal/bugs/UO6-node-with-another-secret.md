@@ -6,6 +6,6 @@
 - **Cause:** Nodes compared only their release and `tzdata`.
 - **Fix:** They also vote on an ID that is derived from the secret, and the minority stays out.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_other_secret.py`.
+- **Test:** `tests/operations/test_other_secret.py`.
 - **Cost:** Heartbeats and the catalog's `release` record have one more field. After a change of the
   secret, silent nodes count for the old one, as in an upgrade.

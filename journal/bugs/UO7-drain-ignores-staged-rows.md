@@ -8,5 +8,5 @@
   live nodes for an object whose holders are all drained or removed.
 - **Failed attempts:** Waiting for the commit would deadlock a program that drains before it
   commits.
-- **Test:** `tests/defects/test_drain_staged_rows.py`.
+- **Test:** `tests/maintenance/test_drain_staged_rows.py`.
 - **Cost:** Such rows can have one extra copy until the write ends. One new call between nodes.

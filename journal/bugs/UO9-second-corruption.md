@@ -7,5 +7,5 @@
   of keys is never replaced.
 - **Fix:** Any newly corrupt copy starts it.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_repeated_corruption.py`.
+- **Test:** `tests/maintenance/test_repeated_corruption.py`.
 - **Cost:** A copy that is found at the end of an urgent scrub starts one more.

@@ -5,5 +5,5 @@
 - **Cause:** UL4's fix aligned only tables and later chunks.
 - **Fix:** The first chunk is aligned with the array too.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_input_regressions.py`.
+- **Test:** `tests/files/test_pandas_labels.py`.
 - **Cost:** None.

@@ -13,7 +13,7 @@
   Balancing counts only the copies that a node neither stores nor will fetch, and moves no others.
 - **Failed attempts:** A lock for each object, against concurrent fetches, still failed 2 of 12 runs.
   Keeping such copies in place, while still counting them twice, filled a node in 1 of 6 runs.
-- **Tests:** `tests/defects/test_restore_during_repair.py`, `tests/backup/test_reserved_memory.py`,
+- **Tests:** `tests/backup/test_restore_during_repair.py`, `tests/backup/test_reserved_memory.py`,
   `tests/backup/test_stale_views.py`.
 - **Cost:** A restore that does not fit fails only after that round. Each attempt makes one more call
   to every live node, and waits up to 2 s for it. It also asks each saved holder which extents it has.

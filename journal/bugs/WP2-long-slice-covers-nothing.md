@@ -6,6 +6,6 @@
 - **Cause:** Since AC2's fix, only the slices' digests were compared.
 - **Fix:** If no other pin covers the request, the stored slices are loaded and compared.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_slice_regressions.py`.
+- **Test:** `tests/transfer/test_retained_slices.py`.
 - **Cost:** One catalog read for each distinct long slice of that version, in that case only.
   It covers others only from its first renewal after the version was replaced.

@@ -7,5 +7,5 @@
 - **Fix:** If the filter reads the clock, pulls are ordered by the catalog revisions of their first
   attempts.
 - **Failed attempts:** Ordering them by their times caused YP1, and missed YP3.
-- **Test:** `tests/defects/test_refresh_time_order.py`.
+- **Test:** `tests/transfer/test_refresh_time_order.py`.
 - **Cost:** The older of two such overlapping refreshes fails, even if their rows are equal.

@@ -7,5 +7,5 @@
 - **Fix:** A retry stages them against its snapshot. If no pin retains that whole, it uses the
   current version, and then the keys of the pull that retains the slice.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_keyed_retries.py`.
+- **Test:** `tests/transfer/test_keyed_retries.py`.
 - **Cost:** One more request in a retry.

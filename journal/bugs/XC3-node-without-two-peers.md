@@ -8,7 +8,7 @@
   through witnesses. While lost links may hide all holders of an extent, queries and changes end with
   `NodeUnreachableError`. The intent stays open, and the router or the client tries another node.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_partial_cuts.py`.
+- **Test:** `tests/cluster/test_partial_cuts.py`.
 - **Cost:** `probe_worker` now returns the suspects, and a node calls it on its own worker every 0.2 s
   during a slow command. A node with lost links also ends slow commands that would not have needed them.
 

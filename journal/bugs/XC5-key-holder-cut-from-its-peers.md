@@ -8,7 +8,7 @@
 - **Fix:** A forwarding node skips one holder that returns a late error. A holder that is reported as
   failed stops copying or fetching keys at its next failure.
 - **Failed attempts:** None.
-- **Tests:** `tests/defects/test_cut_key_holder.py`, `tests/scan/test_key_upload.py`.
+- **Tests:** `tests/transfer/test_cut_key_holder.py`, `tests/scan/test_key_upload.py`.
 - **Cost:** A forwarding call can last for two slow holders. Pulls that started within 2 s of the cut
   were accepted after at most 9.2 s (0.4.0: 9.5 s).
 - **Later:** The holder still waited 0.6 s for its first peer and 3 s for each further one, so pulls were

@@ -10,6 +10,6 @@
   of recent reservations after its grant or the end of a pull, up to 10 s. Only successful calls
   count, so a silent worker does not delay the queue.
 - **Test:** `tests/transfer/test_pacing.py::test_saturated_workers_add_no_slots`, and
-  `tests/defects/test_spread_queue_admission.py` with `--full-scale`.
+  `tests/transfer/test_spread_queue_admission.py` with `--full-scale`.
 - **Cost:** With slow workers, a long queue of long pulls doubles its slots every 10 s instead of
   every 2 s. The slots are still per node and user, and no limit covers a whole cluster.

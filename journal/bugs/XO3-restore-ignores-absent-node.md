@@ -9,5 +9,5 @@
   so do the copies that are still in memory.
 - **Failed attempts:** Dividing the rows anew if a node had missed the backup. That did not cover a
   backup between `add-node` and the rebalancing.
-- **Tests:** `tests/defects/test_restore_capacity.py`, `tests/backup/test_balance.py`.
+- **Tests:** `tests/backup/test_restore_capacity.py`, `tests/backup/test_balance.py`.
 - **Cost:** A restore reads each manifest twice, and moved copies cross the network.

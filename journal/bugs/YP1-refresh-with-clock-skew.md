@@ -5,5 +5,5 @@
 - **Cause:** XC1's first fix compared two nodes' clocks.
 - **Fix:** That of XC1.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_refresh_clock_skew.py`.
+- **Test:** `tests/transfer/test_refresh_clock_skew.py`.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** The retry took a new snapshot and order, but kept its first value of `now()`.
 - **Fix:** That of XC1.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_refresh_retries.py`.
+- **Test:** `tests/transfer/test_refresh_retries.py`.
 - **Cost:** Such a retry fails. A new refresh succeeds.

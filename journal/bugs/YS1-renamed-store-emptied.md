@@ -6,5 +6,5 @@
 - **Fix:** A segment that still has a name is not recreated. The status reports its copies as
   missing.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_renamed_store.py`.
+- **Test:** `tests/operations/test_renamed_store.py`.
 - **Cost:** None.

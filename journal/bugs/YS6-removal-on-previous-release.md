@@ -6,5 +6,5 @@
 - **Fix:** `remaining_arrays` defaults to an empty list.
 - **Failed attempts:** None.
 - **Test:** `test_client_removes_node_of_previous_release` in
-  `tests/defects/test_store_variants.py`, with a 0.4.0 executable.
+  `tests/backup/test_absent_nodes.py`, with a 0.4.0 executable.
 - **Cost:** None.

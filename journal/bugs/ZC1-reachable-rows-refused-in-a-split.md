@@ -9,7 +9,7 @@
   some rows. A client remembers the node whose refusal moved it. If a query finds rows unavailable
   elsewhere, the client makes one attempt there with `Shardwire-No-Failover`, and stays there.
 - **Failed attempts:** ZC2's fix does not cover it.
-- **Tests:** `tests/defects/test_link_refusals.py`,
+- **Tests:** `tests/cluster/test_link_refusals.py`,
   `test_unavailable_rows_return_client_to_refusing_node`.
 - **Cost:** A query first waits on the side without its rows, if another command has moved its client
   there. That took 7.4 s, and since DC2's fix 0.6 to 0.7 s. Before the failure report it took 1.9 and 3.9 s.

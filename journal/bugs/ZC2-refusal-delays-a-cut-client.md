@@ -5,6 +5,6 @@
 - **Cause:** XC3's fix refused every new command.
 - **Fix:** Only a command that has run for 0.5 s is ended.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_link_refusals.py`.
+- **Test:** `tests/cluster/test_link_refusals.py`.
 - **Cost:** A command that needs a lost link waits that long. A slower one that needs none still
   moves.

@@ -18,7 +18,7 @@
   then did not commit all pulls within 75 s.
 - **Tests:** `test_many_users_share_the_slots_of_a_node`, `test_bursts_do_not_delay_another_user` and
   `test_pulls_of_many_users_wait_for_shared_slots` in `tests/transfer/test_pacing.py`, and
-  `tests/defects/test_many_user_admission.py` with `--full-scale`.
+  `tests/transfer/test_many_user_admission.py` with `--full-scale`.
 - **Cost:** If four or more users start pulls through one node at once, the third and later ones
   share slots. With more than eight, even a user's only pull can wait for its turn. No limit covers a
   whole cluster.

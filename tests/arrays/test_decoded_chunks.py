@@ -13,7 +13,7 @@ import shardwire
 from shardwire.client import chunk_decoding, reading
 from shardwire.sample_data import generate_events
 from shardwire.scan import decoded_chunks
-from tests.defects.test_core_histories import corrupt_values
+from tests.arrays.test_pin_faults import corrupt_values
 from tests.engines.tables import generate_table
 
 

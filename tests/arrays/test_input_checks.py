@@ -13,12 +13,12 @@ import shardwire
 
 NODE_MEMORY_BYTES = 256 << 20
 
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "valid"])
 
 
 def list_cases(argument_names, control, **triggers):
     """Return a parametrization with the IDs `trigger_<keyword>` and `control`."""
-    cases = {f"trigger_{key}": value for key, value in triggers.items()} | {"control": control}
+    cases = {f"trigger_{key}": value for key, value in triggers.items()} | {"valid": control}
     return pytest.mark.parametrize(argument_names, list(cases.values()), ids=list(cases))
 
 

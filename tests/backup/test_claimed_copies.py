@@ -3,8 +3,8 @@ import pyarrow as pa
 
 import shardwire
 from tests.backup.test_faults import restart_empty
-from tests.defects.support import collect_samples
 from tests.polling import wait_until
+from tests.support.platforms import collect_samples
 
 
 def test_collection_reserves_nothing_for_copies_that_a_restore_is_loading():

@@ -6,7 +6,7 @@ import pytest
 
 import shardwire
 from tests.cluster.catalog_histories import requires_etcd
-from tests.defects.support import MAX_LATENCY_SECONDS, generate_random_table, measure_seconds
+from tests.support.platforms import MAX_LATENCY_SECONDS, generate_random_table, measure_seconds
 
 pytestmark = [requires_etcd, pytest.mark.requires_root]
 

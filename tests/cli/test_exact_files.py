@@ -1,4 +1,4 @@
-"""Files that were once misread. The `control` parameter of each test omits the trigger."""
+"""Files that were once misread. The `valid` parameter of each test omits the trigger."""
 
 import subprocess
 import sys
@@ -16,12 +16,12 @@ import shardwire
 COMMAND = [sys.executable, "-m", "shardwire"]
 CSV_BLOCK_BYTES = 4 << 20
 
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "valid"])
 
 
 def list_cases(argument_names, control, **triggers):
     """Return a parametrization with the IDs `trigger_<keyword>` and `control`."""
-    cases = {f"trigger_{key}": value for key, value in triggers.items()} | {"control": control}
+    cases = {f"trigger_{key}": value for key, value in triggers.items()} | {"valid": control}
     return pytest.mark.parametrize(argument_names, list(cases.values()), ids=list(cases))
 
 

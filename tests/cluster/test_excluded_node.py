@@ -4,7 +4,7 @@ import pytest
 
 import shardwire
 from tests.cluster.test_membership import list_dead_nodes
-from tests.defects.test_other_secret import change_secret
+from tests.operations.test_other_secret import change_secret
 from tests.polling import wait_until
 from tests.transfer.support import build_noise
 

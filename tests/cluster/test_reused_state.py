@@ -3,9 +3,9 @@
 import shutil
 import time
 
-from tests.defects import test_operator_procedures
-from tests.defects.support import capture_error, requires_etcd, wait_until
-from tests.defects.test_operator_tools import EXECUTABLE, run_command
+from tests.operations import test_operator_procedures
+from tests.operations.test_operator_tools import EXECUTABLE, run_command
+from tests.support.platforms import capture_error, requires_etcd, wait_until
 
 pytestmark = requires_etcd
 create_cluster = test_operator_procedures.create_cluster

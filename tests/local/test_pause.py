@@ -4,7 +4,7 @@ from contextlib import closing
 from functools import partial
 
 import shardwire
-from tests.defects.support import capture_error, collect_samples
+from tests.support.platforms import capture_error, collect_samples
 
 
 def test_paused_node_never_holds_the_write_lock_of_sqlite():

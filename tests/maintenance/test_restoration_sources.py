@@ -1,8 +1,8 @@
 """HP2: a node restores an extent from the holders of any version that lists it."""
 
 import shardwire
-from tests.defects.support import assert_readable, generate_random_table
 from tests.polling import wait_until
+from tests.support.platforms import assert_readable, generate_random_table
 
 
 def test_rebalanced_extents_are_restored_from_the_holder_of_a_pinned_version():

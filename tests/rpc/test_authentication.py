@@ -12,7 +12,7 @@ from shardwire.security.credentials import ClusterAuthority
 from tests.rpc.servers import IDENTIFY, TIMEOUT, Text, build_config
 
 
-@pytest.fixture(params=["control", "data"])
+@pytest.fixture(params=["control", "data"], ids="{}_port".format)
 def identify_caller(request, servers, close_after_test):
     def call_identify(credentials, address=servers.address, timeout=TIMEOUT):
         if request.param == "control":

@@ -143,7 +143,7 @@ def test_unsent_mutation_has_a_known_outcome(servers, control_client):
         control_client.call(ECHO, Text(), timeout=0.3, is_mutation=True)
 
 
-@pytest.mark.parametrize("method", ["call_control", "call_data"])
+@pytest.mark.parametrize("method", ["call_control", "call_data"], ids=["control_port", "data_port"])
 def test_async_client_reconnects_after_a_restart(servers, method):
     async def run_calls():
         async with open_async_client(servers) as client:

@@ -59,7 +59,7 @@ def test_frame_parser_raises_only_shardwire_errors_in_bounded_memory(seed):
 @pytest.mark.parametrize(
     ("port_name", "valid"),
     [("data_port", VALID_FRAME), ("control_port", VALID_HTTP_REQUEST)],
-    ids=["data", "control"],
+    ids=["data_port", "control_port"],
 )
 def test_port_survives_mutated_requests(
     servers, control_client, data_client, caplog, port_name, valid

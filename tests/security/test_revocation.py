@@ -17,8 +17,8 @@ from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.scan.messages import COUNT_SHARD, CountRequest, ScanTicket
 from shardwire.schema import serialize_schema
 from shardwire.security.signer import load_signer
-from tests.defects.support import requires_etcd
 from tests.security.endpoints import NodeCaller
+from tests.support.platforms import requires_etcd
 
 
 def connect_new_user(platform, get_credentials, user):

@@ -1,0 +1,35 @@
+"""Recovery with a damaged checkpoint."""
+
+import time
+
+import pyarrow as pa
+
+from tests.operations import test_operator_procedures
+from tests.operations.test_operator_procedures import assert_rows_equal, with_control
+from tests.support.platforms import capture_error, requires_etcd
+
+pytestmark = requires_etcd
+create_cluster = test_operator_procedures.create_cluster
+
+
+@with_control
+def test_recover_detects_corrupt_checkpoint(create_cluster, has_trigger):
+    """O16, P6.c: one flipped bit in one of three checkpoints loses an array."""
+    cluster, expected = create_cluster(3), pa.table({"temperature": range(1000)})
+    with cluster.connect() as client:
+        client.write("events", expected)
+    cluster.wait_for_checkpoint()
+    time.sleep(0.5)
+    cluster.replace_etcd_with_empty_member()
+    if has_trigger:
+        [path] = cluster.get_node_directory(2).glob("state/catalog-*/checkpoint")
+        content = bytearray(path.read_bytes())
+        content[content.index(b"versions/events/") + len(b"versions/")] ^= 1
+        path.write_bytes(content)
+
+    with cluster.connect() as client:
+        if error := capture_error(client.recover_catalog):
+            print(f"recovery without force raised {error=}")
+            client.recover_catalog(force=True)
+
+        assert_rows_equal(client, "events", expected)
