@@ -15,8 +15,8 @@ import pyarrow.compute as pc
 from benchmarks.scan import format_scan_query, is_numeric, scan_table
 from benchmarks.tables import TABLES
 from shardwire import encoding
+from shardwire.model.schema import serialize_schema
 from shardwire.query.plan import compile_query
-from shardwire.schema import serialize_schema
 
 EXTENT_ROW_COUNT = 131_072
 EXTENT_BYTES = 12 << 20

@@ -19,9 +19,9 @@ from shardwire.arrays import layout, records
 from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.catalog import encode_record
 from shardwire.catalog.factory import open_catalog
-from shardwire.model import Shard, Version, generate_id
+from shardwire.model.metadata import Shard, Version, generate_id
+from shardwire.model.schema import serialize_schema
 from shardwire.sample_data import generate_events
-from shardwire.schema import serialize_schema
 from shardwire.store import BlockStore
 from shardwire.transfer import records as transfer_records
 

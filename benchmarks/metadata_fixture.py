@@ -19,7 +19,7 @@ from shardwire.encoding import encode_batch, get_logical_bytes
 from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.storage import encode_manifest
 from shardwire.manifest.table import build_manifest
-from shardwire.model import Extent, generate_id
+from shardwire.model.metadata import Extent, generate_id
 from shardwire.scan.selection import Selection
 from shardwire.store import BlockStore
 from shardwire.store.index import Index, Record

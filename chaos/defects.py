@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from shardwire.arrays import placement
 from shardwire.maintenance.restoration import Restorer
 from shardwire.management import status
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.node import main
 from shardwire.query import scatter
 from shardwire.query.mutation_queue import MutationQueue

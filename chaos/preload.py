@@ -13,7 +13,6 @@ import numpy as np
 from chaos.defects import DEFECTS, DEFECTS_VARIABLE, wrap_attribute
 from chaos.history import ACTIVITY_MARKER, CORRUPTION_MARKER
 from chaos.switches import Switches, install_clock_skew, install_payload_corruption, map_switches
-from shardwire.checksum import compute_checksum
 from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.maintenance import worker as maintenance_worker
 from shardwire.maintenance.compaction.rounds import CompactionRound
@@ -22,6 +21,7 @@ from shardwire.node import main
 from shardwire.store import BlockStore
 from shardwire.store.objects import unpack_blocks
 from shardwire.store.segment import MappedSegment
+from shardwire.system.checksum import compute_checksum
 from shardwire.transfer.receiver.copy_job import CopyJob
 
 _POLL_SECONDS = 0.01

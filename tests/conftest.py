@@ -18,7 +18,7 @@ from tests.template_process import ForkedServer
 
 IDLE_CORE_COUNT = 5
 _CONTROL_ID = re.compile(r"(^|[-_])control($|-)")
-_CLUSTER_START = re.compile(r"LocalPlatform\(|\bstart_\w*platform\(|\bdeploy\w*")
+_CLUSTER_START = re.compile(r"LocalPlatform\(|\b(start|create)_\w*(platform|cluster)")
 
 # The same examples in every run, and no failure because other tests use the cores.
 settings.register_profile(

@@ -27,8 +27,8 @@ from shardwire.encoding import encode_batch, get_logical_bytes
 from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.storage import encode_manifest
 from shardwire.manifest.table import build_manifest
-from shardwire.model import Extent, Version, generate_id
-from shardwire.schema import serialize_schema
+from shardwire.model.metadata import Extent, Version, generate_id
+from shardwire.model.schema import serialize_schema
 from shardwire.store import BlockStore
 
 _ROW = pa.record_batch({"x": [1]})

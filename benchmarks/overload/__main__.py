@@ -20,7 +20,7 @@ import numpy as np
 import shardwire
 from benchmarks.overload import load
 from benchmarks.overload.load import ARRAY, COMMAND_WEIGHTS, SHARD_ROW_COUNT
-from shardwire.checksum import compute_checksum
+from shardwire.system.checksum import compute_checksum
 
 PROMISE_SECONDS = 2.0
 DISTURBANCE_SECONDS = RECOVERY_SECONDS = 10

@@ -11,8 +11,8 @@ from benchmarks.peak.deployment import Cluster, Deployment
 from benchmarks.peak.tasks import Expectation, StageRows, merge_expectations
 from benchmarks.peers.schedules import split_evenly
 from benchmarks.slices import Predicate
-from shardwire.checksum import compute_checksum
 from shardwire.client.staged_write import ShardResult
+from shardwire.system.checksum import compute_checksum
 
 # One append gives each node this many batches, or about 256 MB.
 APPENDED_BATCH_COUNT = 16

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import psutil
 
 from benchmarks.processes import read_cpu_seconds
-from shardwire.processes import BULK_PROCESS_NAME, FORK_SERVER_NAME
+from shardwire.system.processes import BULK_PROCESS_NAME, FORK_SERVER_NAME
 
 INTERVAL_SECONDS = 0.1
 MAX_SAMPLE_COUNT = 6000

@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from shardwire.schema import is_string_type
+from shardwire.model.schema import is_string_type
 
 _TEXT = pa.large_string()
 

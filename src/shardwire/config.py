@@ -7,10 +7,10 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import asdict, replace
 
 from shardwire.errors import InvalidRequestError
-from shardwire.host_limits import count_cores
 from shardwire.limits import suggest_name, validate_name
-from shardwire.model import NodeAddress
-from shardwire.toml_files import load_toml, save_toml
+from shardwire.model.metadata import NodeAddress
+from shardwire.system.host_limits import count_cores
+from shardwire.system.toml_files import load_toml, save_toml
 
 # The node ID in a seed address, where any node of the cluster may answer.
 ANY_NODE = -1

@@ -8,7 +8,7 @@ from collections.abc import Coroutine
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from shardwire.traffic import TrafficCounter
+from shardwire.model.traffic import TrafficCounter
 
 if TYPE_CHECKING:
     from shardwire.bulk.pool import BulkPool

@@ -16,12 +16,12 @@ from shardwire.client.arguments import convert_argument, convert_columns
 from shardwire.client.client import Client
 from shardwire.client.pinning import PinnedVersion
 from shardwire.client.sources import convert_data
-from shardwire.column_spec import bind_column_times, describe_columns
 from shardwire.errors import InvalidRequestError
-from shardwire.extras import require_extra
 from shardwire.files.common_types import find_common_type
-from shardwire.leaves import map_leaf_types
-from shardwire.statement_time import bind_time
+from shardwire.model.column_spec import bind_column_times, describe_columns
+from shardwire.model.leaves import map_leaf_types
+from shardwire.model.statement_time import bind_time
+from shardwire.system.extras import require_extra
 
 with require_extra("dask"):
     import dask

@@ -9,7 +9,7 @@ import pyarrow as pa
 from shardwire.client.client import Client
 from shardwire.client.pinning import PinnedVersion
 from shardwire.client.pushdown import Call, Column, Node, build_filter
-from shardwire.extras import require_extra
+from shardwire.system.extras import require_extra
 
 with require_extra("polars"):
     import polars as pl

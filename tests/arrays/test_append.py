@@ -7,7 +7,7 @@ import pytest
 from shardwire import ArrayNotFoundError, InvalidRequestError
 from shardwire.arrays import messages
 from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
-from shardwire.schema import serialize_schema
+from shardwire.model.schema import serialize_schema
 from tests.arrays.helpers import build_table, read_table
 from tests.polling import wait_until
 

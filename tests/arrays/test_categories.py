@@ -9,7 +9,7 @@ import pytest
 
 from shardwire import InvalidRequestError
 from shardwire.arrays.categories import CategoryOrder, merge_categories, record_categories
-from shardwire.schema import PARTIAL_ORDER_METADATA_KEY
+from shardwire.model.schema import PARTIAL_ORDER_METADATA_KEY
 
 with_append_paths = pytest.mark.parametrize("repeat_count", [1, 3000], ids=["inline", "staged"])
 

@@ -16,7 +16,7 @@ from shardwire.catalog import Catalog
 from shardwire.catalog.sqlite import SqliteBackend
 from shardwire.cluster.members import Member
 from shardwire.errors import NodeUnreachableError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.protocol import LOST_LINKS_TEXT, TIMEOUT_TEXT
 
 

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from shardwire.arrays import layout
 from shardwire.client.splitting import BatchCursor, measure_batches, split_batches
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from tests.arrays.helpers import build_table
 
 

@@ -18,7 +18,7 @@ import shardwire
 import shardwire.dask
 import shardwire.polars
 from shardwire.cli.main import main
-from shardwire.leaves import iterate_leaves, list_leaf_types, map_leaf_types, map_leaves
+from shardwire.model.leaves import iterate_leaves, list_leaf_types, map_leaf_types, map_leaves
 from tests.encoding.nested_columns import (
     VALID_LEAF_TYPES,
     generate_nested_column,

@@ -18,7 +18,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
-from shardwire.checksum import compute_checksum
+from shardwire.system.checksum import compute_checksum
 from tests.support.platforms import assert_readable, capture_error, requires_etcd, wait_until
 
 with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])

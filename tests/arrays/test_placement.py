@@ -8,7 +8,7 @@ from shardwire import InvalidRequestError
 from shardwire.arrays.placement import choose_holders, is_writable, resolve_replicas
 from shardwire.cluster.members import Member
 from shardwire.cluster.placement import MemoryLoads, place_copies
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 
 
 def build_member(node, domain=None, is_alive=True, is_draining=False):

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 from shardwire.client.session import Session
 from shardwire.cluster.members import Member
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.suspects import Suspects
 
 

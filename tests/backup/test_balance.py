@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from shardwire.backup.balance import apply_holder_moves, compute_holder_moves, compute_target_bytes
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
 
 EXTENT_COUNT = 1200
 

@@ -10,10 +10,10 @@ import pytest
 
 from shardwire.bulk.channel import Callback, Channel, ChannelClosedError
 from shardwire.bulk.shared_memory import attach_shared_memory, create_shared_memory
+from shardwire.concurrency.threads import get_thread_cpu_seconds
+from shardwire.concurrency.working_memory import Reservation, WorkingMemory, reserve_working_memory
 from shardwire.encoding.tables import BlockTable, build_entries
 from shardwire.errors import InsufficientMemoryError
-from shardwire.threads import get_thread_cpu_seconds
-from shardwire.working_memory import Reservation, WorkingMemory, reserve_working_memory
 
 ENTRIES = build_entries(np.array([[8]]))
 

@@ -10,7 +10,7 @@ import pytest
 
 import shardwire
 from shardwire.bulk import priority
-from shardwire.processes import read_cpu_seconds
+from shardwire.system.processes import read_cpu_seconds
 from tests.polling import wait_until
 from tests.transfer.support import assert_array_equal, build_noise, throttle_transfers
 

@@ -1,4 +1,4 @@
-from shardwire.adaptive_timeout import AdaptiveTimeout
+from shardwire.concurrency.adaptive_timeout import AdaptiveTimeout
 
 
 def test_timeout_rises_at_once_and_decays_within_its_bounds():

@@ -9,7 +9,7 @@ from shardwire.catalog import Transaction, encode_record
 from shardwire.catalog.commit_log import Proposal
 from shardwire.errors import CatalogUnavailableError
 from shardwire.management.continuity import get_continuity_check
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 
 
 @pytest.mark.parametrize("harness", ["etcd"], indirect=True)

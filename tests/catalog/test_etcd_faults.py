@@ -6,10 +6,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from shardwire.adaptive_timeout import AdaptiveTimeout
 from shardwire.catalog import Entry, etcd_gateway
 from shardwire.catalog.backend import ReadResult
 from shardwire.catalog.etcd_client import EtcdClient, EtcdRequest
+from shardwire.concurrency.adaptive_timeout import AdaptiveTimeout
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 
 pytestmark = pytest.mark.parametrize("harness", ["etcd"], indirect=True)

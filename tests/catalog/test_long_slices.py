@@ -13,7 +13,7 @@ from shardwire.errors import ArrayNotFoundError, InvalidRequestError
 from shardwire.expressions.parsing import parse_sql
 from shardwire.maintenance.snapshot import SnapshotReader
 from shardwire.management.recovery.reconciliation import reconcile_arrays
-from shardwire.subset import KeySet, Subset
+from shardwire.model.subset import KeySet, Subset
 from shardwire.transfer import records
 from shardwire.transfer.messages import SliceSpec, TransferStatus
 from tests.catalog.test_record_races import publish_version

@@ -10,7 +10,7 @@ from shardwire.arrays.pins import TOMBSTONE_PREFIX, acquire_pin, list_pins, rele
 from shardwire.catalog import encode_record
 from shardwire.errors import ArrayNotFoundError, CatalogUnavailableError
 from shardwire.maintenance.snapshot import SnapshotReader
-from shardwire.model import Shard, Version
+from shardwire.model.metadata import Shard, Version
 
 TTL = 60
 

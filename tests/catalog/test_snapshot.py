@@ -4,7 +4,7 @@ import asyncio
 
 from shardwire.arrays import records
 from shardwire.maintenance.snapshot import SnapshotReader
-from shardwire.model import Shard, Version, generate_id
+from shardwire.model.metadata import Shard, Version, generate_id
 
 ARRAY_COUNT = 200
 

@@ -27,7 +27,7 @@ from shardwire.catalog.version_index import (
 from shardwire.cluster.members import Member
 from shardwire.cluster.membership import CHANGE_KEY
 from shardwire.maintenance.snapshot import SnapshotReader
-from shardwire.model import NodeAddress, Shard, Version, generate_id
+from shardwire.model.metadata import NodeAddress, Shard, Version, generate_id
 
 NODE = 0
 

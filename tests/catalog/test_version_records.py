@@ -12,7 +12,7 @@ from shardwire.catalog import decode_record, encode_record
 from shardwire.catalog.restore import Replay
 from shardwire.errors import CorruptDataError
 from shardwire.management.recovery.reconciliation import reconcile_arrays
-from shardwire.model import Shard, Version, generate_id
+from shardwire.model.metadata import Shard, Version, generate_id
 from tests.catalog.test_record_races import ManualExpiry, run_before_next_commit
 
 SCHEMA = os.urandom(200_000)

@@ -10,7 +10,7 @@ from shardwire.cluster import calls, silence
 from shardwire.cluster.calls import PROBE_WORKER, PeerCaller, call_any_holder
 from shardwire.cluster.members import Member, MemberView
 from shardwire.errors import DataUnavailableError, NodeUnreachableError, OverloadedError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.suspects import Suspects
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.holders import try_holders

@@ -19,7 +19,7 @@ from shardwire.cluster.fan_out import (
 )
 from shardwire.cluster.members import Member, MemberView
 from shardwire.errors import InvalidRequestError, NodeUnreachableError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.rpc.suspects import Suspects
 from tests.cluster.catalog_histories import requires_etcd

@@ -14,7 +14,7 @@ from shardwire.cluster.directory import create_view_file
 from shardwire.cluster.members import Member
 from shardwire.cluster.membership import CHANGE_KEY, Membership
 from shardwire.management.failure_detector import FailureDetector, _ProbeResult, may_be_isolated
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 
 
 @pytest.mark.parametrize(

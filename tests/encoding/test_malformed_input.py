@@ -14,7 +14,7 @@ from shardwire import encoding
 from shardwire.encoding import layout, streams
 from shardwire.errors import CorruptDataError, VersionMismatchError
 from shardwire.sample_data import generate_events
-from shardwire.zstd import compress_frame
+from shardwire.system.zstd import compress_frame
 from tests.encoding.columns import (
     ENCODED_TYPES,
     build_selections,

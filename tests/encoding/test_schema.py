@@ -2,7 +2,7 @@ import pyarrow as pa
 import pytest
 
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import deserialize_schema, serialize_schema, validate_schema
+from shardwire.model.schema import deserialize_schema, serialize_schema, validate_schema
 from tests.encoding.columns import ENCODED_TYPES
 
 

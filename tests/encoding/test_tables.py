@@ -1,7 +1,6 @@
 import numpy as np
 import pytest
 
-from shardwire.checksum import compute_checksum
 from shardwire.encoding import (
     ALL_ROWS,
     CHECKSUM,
@@ -13,6 +12,7 @@ from shardwire.encoding import (
     count_selected_rows,
     verify_blocks,
 )
+from shardwire.system.checksum import compute_checksum
 
 
 def test_kernel_checksum_equals_xxh3_at_every_size_and_alignment():

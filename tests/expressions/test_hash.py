@@ -15,7 +15,7 @@ import xxhash
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions.data_types import get_unit
 from shardwire.expressions.hashing import hash_columns
-from shardwire.schema import is_vector_type
+from shardwire.model.schema import is_vector_type
 from tests.encoding.columns import ENCODED_TYPES, INTEGER_TYPES, generate_column
 from tests.expressions.evaluation import evaluate_sql
 

@@ -12,8 +12,8 @@ from shardwire.errors import InvalidRequestError, ShardwireError
 from shardwire.expressions import compile_filter
 from shardwire.expressions.filters import list_selected_rows
 from shardwire.expressions.subsets import compile_subset
+from shardwire.model.subset import Subset
 from shardwire.scan.key_format import decode_keys, encode_keys
-from shardwire.subset import Subset
 from tests.encoding.test_malformed_input import mutate_bytes
 from tests.expressions.test_filter_kernels import (
     TYPES,

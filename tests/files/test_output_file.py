@@ -5,7 +5,7 @@ import stat
 import pytest
 
 from shardwire.files.output_file import open_output
-from shardwire.private_files import write_private_file
+from shardwire.system.private_files import write_private_file
 
 
 def write_output(path, text):

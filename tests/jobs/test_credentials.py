@@ -17,7 +17,7 @@ from shardwire.rpc.job_tokens import generate_job_token, sign_claims
 from shardwire.scan.messages import COUNT_SHARD, CountRequest
 from shardwire.security import messages as security
 from shardwire.security.credentials import ClusterAuthority
-from shardwire.toml_files import load_toml
+from shardwire.system.toml_files import load_toml
 from shardwire.transfer import messages
 from tests.polling import wait_until
 

@@ -21,12 +21,12 @@ from shardwire.maintenance.messages import (
 )
 from shardwire.manifest.holdings import select_holdings
 from shardwire.manifest.table import build_manifest
-from shardwire.model import Extent, Shard
+from shardwire.model.metadata import Extent, Shard
+from shardwire.model.schema import serialize_schema
 from shardwire.scan.bitmap_cache import BitmapCache
 from shardwire.scan.messages import ExtentBatch, ScanTicket
 from shardwire.scan.scheduler import Scheduler
 from shardwire.scan.selection import Selection
-from shardwire.schema import serialize_schema
 from shardwire.store import BlockStore
 
 NODE, OTHER_NODE = 0, 1

@@ -22,7 +22,7 @@ from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.lineage import get_lineage
 from shardwire.manifest.storage import read_manifest
 from shardwire.manifest.table import build_manifest
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.sample_data import generate_events

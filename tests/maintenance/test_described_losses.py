@@ -3,7 +3,7 @@ from unittest.mock import AsyncMock, Mock
 
 from shardwire.maintenance.losses import control
 from shardwire.maintenance.losses.messages import Losses
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 
 
 def test_description_has_the_losses_of_a_shard_that_repair_replaces_meanwhile(monkeypatch):

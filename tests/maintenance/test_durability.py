@@ -21,7 +21,7 @@ from shardwire.maintenance.messages import Copy, DeficitRequest
 from shardwire.maintenance.rebasing import rebase_manifest
 from shardwire.maintenance.repair_planning import MAX_EXCESS_UTILIZATION, TargetChooser
 from shardwire.manifest.table import build_manifest
-from shardwire.model import Extent, Shard
+from shardwire.model.metadata import Extent, Shard
 from tests.arrays.test_placement import build_member
 from tests.polling import wait_until
 

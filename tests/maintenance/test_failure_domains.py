@@ -8,7 +8,7 @@ from msgspec.structs import astuple, replace
 from shardwire.cluster.domains import may_lack_domains, verify_holder_sets
 from shardwire.cluster.members import Member
 from shardwire.cluster.placement import place_copies, subdivide_domains
-from shardwire.model import NodeAddress, Shard
+from shardwire.model.metadata import NodeAddress, Shard
 
 RACKS = {0: "a", 1: "a", 2: "b", 3: "b"}
 

@@ -9,7 +9,7 @@ import shardwire
 from shardwire.arrays.records import load_array
 from shardwire.catalog.version_index import INDEX_PREFIX
 from shardwire.config import DEFAULT_MIN_SHARD_BYTES
-from shardwire.model import list_holders
+from shardwire.model.metadata import list_holders
 from tests.arrays.helpers import get_used_bytes, run_on_catalog
 from tests.monitoring.test_pages import fetch_metrics, fetch_page
 from tests.polling import wait_until

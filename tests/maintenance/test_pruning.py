@@ -8,7 +8,7 @@ from shardwire.arrays.column_changes import alter_column
 from shardwire.encoding import decode_column, encode_batch
 from shardwire.maintenance.messages import PinnedSelection
 from shardwire.maintenance.pruning import prune_extent
-from shardwire.schema import qualify_filter, serialize_schema
+from shardwire.model.schema import qualify_filter, serialize_schema
 from shardwire.store import BlockStore
 
 

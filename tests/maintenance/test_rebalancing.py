@@ -15,7 +15,7 @@ import shardwire
 from shardwire.maintenance.messages import HolderGroup
 from shardwire.maintenance.relocation import assign_moves
 from shardwire.management.balance import NodeCapacity, measure_deviations, plan_moves
-from shardwire.model import Extent, Shard
+from shardwire.model.metadata import Extent, Shard
 from tests.polling import wait_until
 
 TABLE = pa.table({"value": np.random.default_rng(0).integers(0, 2**63, 8_000_000)})

@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 import shardwire
-from shardwire.checksum import compute_checksum
+from shardwire.system.checksum import compute_checksum
 from tests.support.platforms import (
     FAST_LINK_MBIT,
     assert_readable,

@@ -11,7 +11,7 @@ from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.manifest import holdings
 from shardwire.manifest.bounds import BOUND_DTYPE
 from shardwire.manifest.table import build_manifest
-from shardwire.model import Extent, generate_id
+from shardwire.model.metadata import Extent, generate_id
 
 NODE, NODE_COUNT = 5, 64
 

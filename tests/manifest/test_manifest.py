@@ -14,7 +14,7 @@ from shardwire.manifest.deletions import decode_deletion_vector, encode_deletion
 from shardwire.manifest.history import list_edits
 from shardwire.manifest.pages import MAX_PAGE_EXTENT_COUNT, NO_HOLDER
 from shardwire.manifest.table import build_manifest
-from shardwire.model import Extent, generate_id
+from shardwire.model.metadata import Extent, generate_id
 from shardwire.store import BlockStore
 from tests.arrays.test_placement import build_member
 

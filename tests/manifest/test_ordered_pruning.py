@@ -17,9 +17,9 @@ from shardwire.manifest.key_bounds import inherit_key_bounds, measure_key_bounds
 from shardwire.manifest.partition_pruning import list_excluded_partitions
 from shardwire.manifest.pruning import select_extents
 from shardwire.manifest.table import build_manifest
-from shardwire.model import Extent, Ordering, Shard, Version
+from shardwire.model.metadata import Extent, Ordering, Shard, Version
+from shardwire.model.schema import serialize_schema, set_field_id
 from shardwire.reordering import RowOrder, SortKey
-from shardwire.schema import serialize_schema, set_field_id
 
 PARTITION_COUNT = 64
 NUMBERS = [*range(-20, 20), None]

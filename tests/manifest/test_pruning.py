@@ -11,7 +11,7 @@ from shardwire.expressions import compile_filter
 from shardwire.manifest.bounds import measure_block_bounds, measure_bounds
 from shardwire.manifest.pruning import list_excluded_shards, select_extents
 from shardwire.manifest.table import build_manifest
-from shardwire.model import Extent, Shard
+from shardwire.model.metadata import Extent, Shard
 
 SCHEMA = pa.schema(
     {

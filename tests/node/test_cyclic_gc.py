@@ -1,6 +1,6 @@
 import gc
 
-from shardwire.cyclic_gc import defer_collections
+from shardwire.system.cyclic_gc import defer_collections
 
 
 def test_thresholds_return_after_the_last_of_overlapping_blocks():

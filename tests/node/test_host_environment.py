@@ -10,11 +10,11 @@ from pathlib import Path
 import pytest
 
 import shardwire
-from shardwire import host_limits
 from shardwire.config import load_config
 from shardwire.local.resources import reserve_port
-from shardwire.private_files import ensure_private_directory
 from shardwire.rpc.hosts import resolve_host
+from shardwire.system import host_limits
+from shardwire.system.private_files import ensure_private_directory
 
 OTHER_UID = 65534
 

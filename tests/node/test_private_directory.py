@@ -4,7 +4,7 @@ import errno
 from pathlib import Path
 from unittest.mock import patch
 
-from shardwire.private_files import ensure_private_directory
+from shardwire.system.private_files import ensure_private_directory
 
 
 def test_mode_is_changed_only_if_it_differs(tmp_path):

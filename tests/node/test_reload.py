@@ -13,7 +13,7 @@ from msgspec.structs import replace
 import shardwire
 from shardwire.config import NodeConfig, save_config
 from shardwire.local.etcd import find_etcd
-from shardwire.toml_files import load_toml
+from shardwire.system.toml_files import load_toml
 from tests.polling import wait_until
 
 TABLE = pa.table({"value": range(100_000)})

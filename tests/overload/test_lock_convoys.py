@@ -8,8 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from shardwire import locks
 from shardwire.cluster.directory import Directory
+from shardwire.concurrency import locks
 from shardwire.rpc.admission import CallerBudget, ConnectionTable, PayloadBudget
 from shardwire.store.arena import Arena
 from shardwire.store.segment import MappedSegment

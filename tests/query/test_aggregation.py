@@ -20,11 +20,11 @@ from shardwire.encoding import (
 from shardwire.encoding.bitmaps import build_bitmap
 from shardwire.errors import CorruptDataError
 from shardwire.expressions.literals import build_physical_array
+from shardwire.model.schema import is_string_type, serialize_schema
 from shardwire.query import partitions
 from shardwire.query.groups import Groups
 from shardwire.query.plan import compile_query
 from shardwire.scan.bitmap_cache import join_bitmaps
-from shardwire.schema import is_string_type, serialize_schema
 from tests.encoding.columns import ALL_TYPES, ROW_COUNTS, generate_column, generate_indices
 
 

@@ -8,11 +8,11 @@ from unittest.mock import AsyncMock
 import pyarrow as pa
 
 from shardwire.limits import MAX_QUERY_LENGTH
+from shardwire.model.schema import serialize_schema
 from shardwire.query import authorization
 from shardwire.query.messages import Mutation
 from shardwire.query.rewrite import compile_mutation
 from shardwire.rpc.endpoint import Access, Caller
-from shardwire.schema import serialize_schema
 
 
 def test_long_queries_of_all_users_take_turns_on_one_thread(monkeypatch):

@@ -4,8 +4,8 @@ import pyarrow as pa
 import pytest
 
 from shardwire.errors import InvalidRequestError
+from shardwire.model.schema import serialize_schema
 from shardwire.query.plan import compile_query
-from shardwire.schema import serialize_schema
 
 SCHEMA = serialize_schema(pa.schema({"level": pa.dictionary(pa.int8(), pa.string(), ordered=True)}))
 

@@ -2,7 +2,7 @@ import pyarrow as pa
 import pytest
 
 from shardwire.expressions import compile_filter
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.query.rebase import rebase_shards
 
 ROW_FILTER = compile_filter("x = 5", pa.schema({"x": pa.int64()}))

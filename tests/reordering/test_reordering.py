@@ -19,6 +19,7 @@ from shardwire.encoding import (
 )
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions.hashing import hash_columns
+from shardwire.model.schema import has_string_blocks, is_vector_type
 from shardwire.reordering import (
     Buckets,
     RowOrder,
@@ -33,7 +34,6 @@ from shardwire.reordering import (
     summarize_columns,
 )
 from shardwire.sample_data import generate_events
-from shardwire.schema import has_string_blocks, is_vector_type
 from tests.encoding.columns import ENCODED_TYPES, generate_column, list_exact_values
 
 KEY_TYPES = [data_type for data_type in ENCODED_TYPES if not is_vector_type(data_type)]

@@ -7,7 +7,7 @@ import pytest
 
 from shardwire.encoding import build_table, decode_column, encode_column
 from shardwire.errors import NodeUnreachableError
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
 from shardwire.scan import extent_loading
 
 

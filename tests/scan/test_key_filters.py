@@ -11,10 +11,10 @@ import pytest
 import shardwire
 from shardwire.client.keys import KeyUpload
 from shardwire.expressions.subsets import compile_subset
+from shardwire.model.subset import Subset
 from shardwire.scan import key_filters
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.key_filters import MIN_LIMIT_BYTES, KeyFilterCache
-from shardwire.subset import Subset
 
 
 def load_filter(cache, digest, byte_count, during_compilation=lambda: None):

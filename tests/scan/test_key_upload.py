@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from shardwire.errors import NodeUnreachableError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.protocol import LOST_LINKS_TEXT
 from shardwire.rpc.suspects import Suspects
 from shardwire.scan.key_messages import KeyRoute

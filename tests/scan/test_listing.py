@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from shardwire.errors import PermissionDeniedError
 from shardwire.manifest.table import build_manifest
-from shardwire.model import Extent, generate_id
+from shardwire.model.metadata import Extent, generate_id
 from shardwire.scan.listing import SelectedExtents
 from shardwire.scan.tickets import read_tags, verify_ranges
 from shardwire.security.signer import Signer

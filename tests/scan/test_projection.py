@@ -10,9 +10,9 @@ from shardwire.encoding import LOGICAL_BYTES, SIZE, STORED_BYTES
 from shardwire.errors import EvaluationError, InvalidRequestError
 from shardwire.expressions import copies
 from shardwire.expressions.projection import resolve_projection
+from shardwire.model.schema import deserialize_schema, serialize_schema
 from shardwire.scan import projection
 from shardwire.scan.projection import compile_projection
-from shardwire.schema import deserialize_schema, serialize_schema
 from tests.encoding.columns import ENCODED_TYPES, build_selections, generate_column
 
 

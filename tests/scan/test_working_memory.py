@@ -7,10 +7,10 @@ import weakref
 import numpy as np
 import pytest
 
+from shardwire.concurrency.working_memory import Reservation, WorkingMemory, reserve_working_memory
 from shardwire.query.mutations import _compute_output
 from shardwire.query.rewrite import RewrittenBlocks
 from shardwire.scan.scheduler import JobCancelledError, Scheduler
-from shardwire.working_memory import Reservation, WorkingMemory, reserve_working_memory
 from tests.polling import wait_until
 
 SHARED_BYTES = WorkingMemory(0).free_bytes

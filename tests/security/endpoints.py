@@ -9,7 +9,7 @@ from contextlib import closing
 from msgspec import inspect
 
 from shardwire.errors import PermissionDeniedError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Endpoint

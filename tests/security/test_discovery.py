@@ -6,7 +6,7 @@ from msgspec import structs
 
 import shardwire
 from shardwire.arrays import messages
-from shardwire.schema import deserialize_schema
+from shardwire.model.schema import deserialize_schema
 
 
 def test_user_sees_exactly_what_the_cluster_may_pull(platform, mother, lab):

@@ -9,11 +9,11 @@ import pytest
 
 from shardwire.arrays import messages as arrays
 from shardwire.errors import PermissionDeniedError, ShardwireError
+from shardwire.model.schema import serialize_schema
 from shardwire.query import messages as query
 from shardwire.rpc.endpoint import Access
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.scan import messages as scan
-from shardwire.schema import serialize_schema
 from tests.security.endpoints import (
     RequestGenerator,
     get_declared_endpoints,

@@ -21,7 +21,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
-from shardwire.processes import FORK_SERVER_NAME
+from shardwire.system.processes import FORK_SERVER_NAME
 from tests.support.platforms import (
     MAX_LATENCY_SECONDS,
     capture_error,

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 import shardwire
 from shardwire.arrays import messages as arrays
+from shardwire.model.schema import serialize_schema
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.node_credentials import NodeCredentials
 from shardwire.scan.messages import COUNT_SHARD, CountRequest, ScanTicket
-from shardwire.schema import serialize_schema
 from shardwire.security.signer import load_signer
 from tests.security.endpoints import NodeCaller
 from tests.support.platforms import requires_etcd

@@ -3,7 +3,7 @@ import random
 import pytest
 import xxhash
 
-from shardwire.checksum import compute_checksum
+from shardwire.system.checksum import compute_checksum
 
 
 @pytest.mark.parametrize("size", [0, 1, 1 << 16, (1 << 16) + 1, 300_001, 1 << 19, (1 << 19) + 1])

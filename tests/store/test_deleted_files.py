@@ -11,9 +11,9 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from shardwire.checksum import compute_checksum
 from shardwire.errors import DataUnavailableError
 from shardwire.store import BlockStore, directory_lock
+from shardwire.system.checksum import compute_checksum
 
 BUDGET_BYTES = 64 << 20
 BLOCK = np.random.default_rng(0).integers(0, 256, 5 << 20, np.uint8)

@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shardwire.cluster.members import Member
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.scan.messages import Size
 from shardwire.transfer.assignment import SliceSizes, assign_parts, list_stripes
 from shardwire.transfer.holders import (

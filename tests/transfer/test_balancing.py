@@ -6,7 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.transfer.assignment import list_stripes
 from tests.transfer.simulation import faults
 from tests.transfer.simulation.model import ROW_BYTES, Catalog, Source

@@ -5,7 +5,7 @@ from itertools import accumulate, product
 import pytest
 
 from shardwire.errors import DataUnavailableError
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.scan.messages import Gap, Piece, RowRange, SignedShard
 from shardwire.transfer.receiver.damaged_shards import list_intact_runs, list_omitted_rows
 from shardwire.transfer.receiver.messages import SliceSource

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from tests.polling import wait_until
 
 SHARD_ROW_COUNT = 1_200_000

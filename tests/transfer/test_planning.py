@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from shardwire.planning import compute_overlaps, compute_partition
+from shardwire.model.planning import compute_overlaps, compute_partition
 
 seeded = settings(derandomize=True, deadline=None, max_examples=200)
 weight_lists = st.lists(st.floats(0, 1e6), min_size=1, max_size=30).filter(any)

@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from shardwire.errors import CorruptDataError, StaleEpochError
-from shardwire.model import Extent, NodeAddress
+from shardwire.model.metadata import Extent, NodeAddress
 from shardwire.store import BlockStore
 from shardwire.transfer.receiver import assigned_work, messages, worker
 from shardwire.transfer.receiver.ledger import Ledger, LedgerEntry

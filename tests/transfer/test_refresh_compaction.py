@@ -6,7 +6,7 @@ import pytest
 
 import shardwire
 from shardwire.maintenance.compaction.policy import LOADED_EXTENT_RATIO
-from shardwire.model import get_original_id
+from shardwire.model.metadata import get_original_id
 from shardwire.sample_data import generate_events
 from tests.maintenance.test_compaction import count_extents, load_version
 from tests.polling import wait_until

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 import shardwire
 from shardwire.cluster.members import Member
-from shardwire.model import NodeAddress, Shard
+from shardwire.model.metadata import NodeAddress, Shard
 from shardwire.transfer.redundancy import is_pin_independent, list_critical_domains
 from tests.polling import wait_until
 from tests.transfer.support import build_noise

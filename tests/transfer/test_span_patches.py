@@ -7,7 +7,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from shardwire.checksum import compute_checksum
 from shardwire.encoding import decode_column, encode_column
 from shardwire.encoding.bitmaps import build_bitmap
 from shardwire.encoding.intervals import digest_bitmap
@@ -16,10 +15,11 @@ from shardwire.manifest import history, lineage
 from shardwire.manifest.provenance import Span
 from shardwire.manifest.table import build_manifest
 from shardwire.manifest.tracing import trace_spans
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
 from shardwire.scan.locating_messages import Patch, PatchContent, RowChange, encode_patch
 from shardwire.scan.span_changes import compare_span
 from shardwire.scan.spans import choose_parity_bytes
+from shardwire.system.checksum import compute_checksum
 from shardwire.transfer.reuse.patches import SpanPatch, apply_patches, derive_ancestry
 
 

@@ -5,7 +5,7 @@ from itertools import accumulate
 from hypothesis import given
 from hypothesis import strategies as st
 
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
 from shardwire.transfer.receiver.ledger import build_gap
 from shardwire.transfer.shuffle.staging import group_extents
 

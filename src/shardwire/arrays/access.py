@@ -6,7 +6,7 @@ from shardwire.arrays import records
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError
 from shardwire.limits import suggest_name, validate_name
-from shardwire.model import Version
+from shardwire.model.metadata import Version
 from shardwire.rpc.endpoint import Caller
 from shardwire.security.principals import Permission
 

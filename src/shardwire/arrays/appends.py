@@ -15,8 +15,8 @@ from shardwire.arrays.placement import is_writable
 from shardwire.arrays.range_index import check_labels_are_columns
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError, OverloadedError
-from shardwire.model import Shard, Version
-from shardwire.schema import deserialize_schema, serialize_schema
+from shardwire.model.metadata import Shard, Version
+from shardwire.model.schema import deserialize_schema, serialize_schema
 
 
 class StagedAppend(MutationRequest, frozen=True):

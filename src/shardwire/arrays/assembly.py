@@ -28,7 +28,7 @@ from shardwire.errors import (
     PermissionDeniedError,
 )
 from shardwire.maintenance.repair import repair_all_shards
-from shardwire.model import Shard, Version, generate_id
+from shardwire.model.metadata import Shard, Version, generate_id
 
 # A holder that is restarting returns within these delays.
 _CHECK_RETRY_DELAYS = (0.125, 0.25, 0.5, 1.0, 1.0)

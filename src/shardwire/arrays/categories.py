@@ -11,13 +11,13 @@ import msgspec
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import (
+from shardwire.model.schema import (
     DICTIONARY_METADATA_KEY,
     PARTIAL_ORDER_METADATA_KEY,
     get_recorded_dictionary,
     remove_recorded_dictionary,
 )
-from shardwire.zstd import compress_frame
+from shardwire.system.zstd import compress_frame
 
 MAX_DICTIONARY_BYTES = 256 << 10
 # Every ticket carries the schema, so its dictionaries must compress to a small total.

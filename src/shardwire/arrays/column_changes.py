@@ -16,8 +16,8 @@ from shardwire.arrays.pandas_metadata import list_range_names, update_pandas_col
 from shardwire.arrays.widening import check_widening
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import resolve_columns
-from shardwire.foreign_metadata import rename_described_columns
-from shardwire.schema import get_field_id, set_field_id, validate_schema
+from shardwire.model.foreign_metadata import rename_described_columns
+from shardwire.model.schema import get_field_id, set_field_id, validate_schema
 
 
 class ColumnMap(NamedTuple):

@@ -15,7 +15,7 @@ from shardwire.catalog import Catalog, Transaction
 from shardwire.cluster.holder_fence import load_holder_fence
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError, VersionChangedError
-from shardwire.model import Shard, Version, generate_id, get_original_id
+from shardwire.model.metadata import Shard, Version, generate_id, get_original_id
 
 
 class Successor(NamedTuple):

@@ -31,10 +31,10 @@ from shardwire.arrays.messages import MutationRequest, Receipt
 from shardwire.arrays.ordering import apply_change
 from shardwire.arrays.range_index import release_range_indexes
 from shardwire.catalog import Transaction
+from shardwire.concurrency.futures import await_shielded, ignore_exception
 from shardwire.context import ControlContext
 from shardwire.errors import RETRYABLE_ERRORS, ConflictError, InvalidRequestError, ShardwireError
-from shardwire.futures import await_shielded, ignore_exception
-from shardwire.model import Ordering, Shard, Version, generate_id
+from shardwire.model.metadata import Ordering, Shard, Version, generate_id
 
 # Each change adds up to three writes to a transaction that can have 120.
 MAX_GROUP_SIZE = 36

@@ -12,7 +12,6 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from shardwire.arrays.messages import MutationRequest, Receipt
-from shardwire.checksum import compute_checksum
 from shardwire.cluster.calls import get_control_monitor
 from shardwire.cluster.release import OWN_RELEASE
 from shardwire.cluster.silence import TICK_SECONDS
@@ -24,10 +23,11 @@ from shardwire.errors import (
     NodeUnreachableError,
     OutcomeUnknownError,
 )
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.endpoint import Endpoint
 from shardwire.rpc.protocol import LOST_LINKS_TEXT
 from shardwire.rpc.suspects import Suspects
+from shardwire.system.checksum import compute_checksum
 
 Mutation = TypeVar("Mutation", bound=MutationRequest)
 

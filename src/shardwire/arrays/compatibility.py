@@ -6,7 +6,7 @@ import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import suggest_name
-from shardwire.schema import (
+from shardwire.model.schema import (
     get_field_id,
     is_nested_type,
     is_string_type,

@@ -22,7 +22,7 @@ from shardwire.catalog.version_index import (
 )
 from shardwire.cluster.domains import map_domains, may_lack_domains
 from shardwire.cluster.membership import CHANGE_KEY, Membership
-from shardwire.model import list_holders
+from shardwire.model.metadata import list_holders
 
 logger = logging.getLogger(__name__)
 

@@ -26,7 +26,7 @@ from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.cluster.call_fence import RECEIPT_PREFIX
 from shardwire.errors import CatalogUnavailableError, DataUnavailableError, OutcomeUnknownError
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from shardwire.rpc.protocol import ErrorMessage
 
 _MAX_CAUSE_LENGTH = 1024

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from itertools import accumulate, pairwise
 
 from shardwire import limits
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 
 MAX_EXTENT_ROWS = 524_288
 MAX_EXTENT_BYTES = 48 << 20

@@ -18,12 +18,12 @@ from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, LEASE_TTL_SECONDS
 from shardwire.arrays.pins import MAX_PIN_BATCH_SIZE, PIN_PREFIX, Pin, replace_pins
 from shardwire.arrays.records import RETIREMENT_GRACE_SECONDS, get_retired_key
 from shardwire.catalog import Transaction, encode_record
-from shardwire.checksum import compute_checksum
 from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError, OverloadedError, ShardwireError
 from shardwire.limits import MAX_LEASED_RECORDS_PER_USER
-from shardwire.model import Version, generate_id
+from shardwire.model.metadata import Version, generate_id
 from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT
+from shardwire.system.checksum import compute_checksum
 
 logger = logging.getLogger(__name__)
 

@@ -5,12 +5,12 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from shardwire.cluster.members import Member
-from shardwire.column_spec import ColumnSpecs
 from shardwire.limits import MAX_NAME_LENGTH
-from shardwire.model import Extent, NodeAddress, Ordering, Shard, Version
+from shardwire.model.column_spec import ColumnSpecs
+from shardwire.model.metadata import Extent, NodeAddress, Ordering, Shard, Version
+from shardwire.model.subset import KeySet, Subset
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import SignedShard
-from shardwire.subset import KeySet, Subset
 
 WriteMode = Literal["create", "append", "replace"]
 Identifier = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]

@@ -16,6 +16,7 @@ from shardwire.arrays.pins import Pin, list_pins
 from shardwire.arrays.records import get_array_key, get_intent_key, get_known_state
 from shardwire.arrays.tags import get_tag_name
 from shardwire.cluster.link_monitor import count_copies, get_link_monitor
+from shardwire.concurrency.futures import await_shielded
 from shardwire.context import ControlContext
 from shardwire.errors import (
     RETRYABLE_ERRORS,
@@ -26,9 +27,8 @@ from shardwire.errors import (
     OutcomeUnknownError,
     ShardwireError,
 )
-from shardwire.futures import await_shielded
 from shardwire.limits import validate_name
-from shardwire.model import Version
+from shardwire.model.metadata import Version
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Access, Caller, Endpoint
 from shardwire.rpc.protocol import describe_error

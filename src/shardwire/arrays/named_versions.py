@@ -11,7 +11,7 @@ from shardwire.arrays.tags import is_version_id, load_tag
 from shardwire.catalog import Catalog
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayNotFoundError
-from shardwire.model import Version, get_original_id
+from shardwire.model.metadata import Version, get_original_id
 from shardwire.rpc.endpoint import Caller
 
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import pyarrow as pa
 
 from shardwire.encoding import Block, encode_column, get_row_count
-from shardwire.schema import has_string_blocks
+from shardwire.model.schema import has_string_blocks
 
 
 def encode_nulls(data_type: pa.DataType, row_count: int) -> Block:

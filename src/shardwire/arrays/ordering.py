@@ -11,9 +11,9 @@ from collections.abc import Collection
 import pyarrow as pa
 from msgspec.structs import replace
 
-from shardwire.model import Ordering, Shard, Version
+from shardwire.model.metadata import Ordering, Shard, Version
+from shardwire.model.schema import deserialize_schema, get_field_id
 from shardwire.reordering import RowOrder
-from shardwire.schema import deserialize_schema, get_field_id
 
 
 def build_ordering(schema: pa.Schema, order: RowOrder) -> Ordering:

@@ -30,11 +30,11 @@ from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange
 from shardwire.catalog.group_commit import commit_in_group
 from shardwire.catalog.serialization import encode_compressed_record
-from shardwire.column_spec import ColumnSpecs
 from shardwire.errors import ArrayNotFoundError, InvalidRequestError, PinReleasedError
 from shardwire.limits import MAX_COLUMN_NAME_BYTES, check_limit
-from shardwire.model import Version, get_original_id
-from shardwire.subset import KeySet, Subset
+from shardwire.model.column_spec import ColumnSpecs
+from shardwire.model.metadata import Version, get_original_id
+from shardwire.model.subset import KeySet, Subset
 
 PIN_PREFIX = "pins/"
 TOMBSTONE_PREFIX = "pin-tombstones/"

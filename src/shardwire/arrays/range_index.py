@@ -18,9 +18,9 @@ import numpy as np
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
-from shardwire.model import Version
-from shardwire.schema import cache_by_schema_size, deserialize_schema, serialize_schema
-from shardwire.subset import MAX_ROW_INDEX, Subset
+from shardwire.model.metadata import Version
+from shardwire.model.schema import cache_by_schema_size, deserialize_schema, serialize_schema
+from shardwire.model.subset import MAX_ROW_INDEX, Subset
 
 _MALFORMED_METADATA_ERRORS = (ValueError, LookupError, TypeError, AttributeError, RecursionError)
 _INT64_VALUES = range(-(2**63), 2**63)

@@ -12,19 +12,19 @@ from shardwire.arrays.named_versions import load_named_version
 from shardwire.arrays.pins import Pin, acquire_pin, check_retention, release_pin
 from shardwire.arrays.range_index import select_range_indexes
 from shardwire.arrays.tags import is_version_id
-from shardwire.column_spec import list_expressions
 from shardwire.context import ControlContext
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import compile_filter
 from shardwire.expressions.projection import resolve_projection
 from shardwire.manifest.partition_pruning import list_excluded_partitions
 from shardwire.manifest.pruning import list_excluded_shards
-from shardwire.model import Version
+from shardwire.model.column_spec import list_expressions
+from shardwire.model.metadata import Version
+from shardwire.model.schema import deserialize_schema
 from shardwire.rpc.endpoint import Caller, Empty
 from shardwire.scan.messages import ScanTicket
 from shardwire.scan.scheduler import READ_JOB_PREFIX
 from shardwire.scan.tickets import sign_shards
-from shardwire.schema import deserialize_schema
 
 
 class ReadService:

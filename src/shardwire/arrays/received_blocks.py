@@ -10,7 +10,6 @@ from shardwire.arrays.categories import check_enum_values, find_enum_key
 from shardwire.arrays.compatibility import get_plain_form
 from shardwire.arrays.messages import InlineRows, WriteTicket
 from shardwire.arrays.null_blocks import encode_nulls
-from shardwire.checksum import compute_checksum
 from shardwire.encoding import (
     Block,
     decode_column,
@@ -24,7 +23,8 @@ from shardwire.errors import (
     InvalidRequestError,
     VersionMismatchError,
 )
-from shardwire.schema import deserialize_schema, is_nested_type, is_string_type
+from shardwire.model.schema import deserialize_schema, is_nested_type, is_string_type
+from shardwire.system.checksum import compute_checksum
 
 
 def validate_inline_rows(rows: InlineRows, ticket: WriteTicket) -> list[Block]:

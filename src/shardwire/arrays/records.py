@@ -27,7 +27,7 @@ from shardwire.catalog.version_index import VERSION_PREFIX as VERSION_PREFIX
 from shardwire.cluster.placement import lacks_manifest_copies
 from shardwire.errors import CorruptDataError
 from shardwire.limits import MAX_NAME_LENGTH
-from shardwire.model import Shard, Version, list_holders
+from shardwire.model.metadata import Shard, Version, list_holders
 
 RETIRED_PREFIX = "retired/"
 INTENT_PREFIX = "intents/"

@@ -7,19 +7,19 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from shardwire.adaptive_timeout import AdaptiveTimeout
 from shardwire.arrays.messages import PUT_EXTENT, PutExtentRequest, StagedExtent
 from shardwire.arrays.placement import choose_holders
-from shardwire.checksum import compute_checksum
 from shardwire.cluster.members import Member
 from shardwire.cluster.placement import MemoryLoads, subdivide_domains
+from shardwire.concurrency.adaptive_timeout import AdaptiveTimeout
 from shardwire.encoding import Block, get_row_count
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, NodeUnreachableError
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from shardwire.rpc.buffers import Buffer
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.rpc.suspects import FIRST_TIMEOUT_SECONDS
+from shardwire.system.checksum import compute_checksum
 
 # The first timeout grows to this if the nodes that do answer are slow too. Each round doubles it.
 _MAX_BASE_TIMEOUT_SECONDS = 3.0

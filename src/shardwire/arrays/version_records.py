@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from shardwire.catalog import Catalog, Entry, decode_record, encode_record
 from shardwire.catalog.serialization import encode_compressed_record
 from shardwire.errors import CorruptDataError
-from shardwire.model import Ordering, Shard, Version
+from shardwire.model.metadata import Ordering, Shard, Version
 
 PART_PREFIX = "version-parts/"
 

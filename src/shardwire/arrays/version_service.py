@@ -30,7 +30,7 @@ from shardwire.errors import (
     InvalidRequestError,
 )
 from shardwire.limits import MAX_RENAMED_TAG_COUNT, check_limit, suggest_name
-from shardwire.model import Version, generate_id, get_original_id
+from shardwire.model.metadata import Version, generate_id, get_original_id
 
 BuildTransaction = Callable[[Catalog, Mutation, ArrayState], Awaitable[tuple[Transaction, Receipt]]]
 

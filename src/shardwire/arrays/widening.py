@@ -16,7 +16,12 @@ from shardwire.expressions.data_types import (
     get_physical_range,
     get_unit,
 )
-from shardwire.schema import has_same_structure, is_nested_type, is_string_type, list_child_fields
+from shardwire.model.schema import (
+    has_same_structure,
+    is_nested_type,
+    is_string_type,
+    list_child_fields,
+)
 
 
 def check_widening(field: pa.Field, target: pa.DataType) -> None:

@@ -18,7 +18,6 @@ from shardwire.arrays.received_blocks import (
 )
 from shardwire.arrays.upload import Uploader, build_put_request
 from shardwire.bulk.channel import Callback
-from shardwire.checksum import compute_checksum
 from shardwire.cluster.link_guard import guard_calls
 from shardwire.context import WorkerContext
 from shardwire.encoding import (
@@ -40,13 +39,14 @@ from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.lineage import assign_lineage
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.manifest.table import build_manifest
-from shardwire.model import Extent, Shard
+from shardwire.model.metadata import Extent, Shard
+from shardwire.model.schema import deserialize_schema
 from shardwire.rpc.data_client import CallHandle
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.rpc.request_payloads import PayloadSource
-from shardwire.schema import deserialize_schema
 from shardwire.store.lazy_allocation import LazyAllocation
+from shardwire.system.checksum import compute_checksum
 
 _TEMPORARY_METADATA = b"temporary"
 _MOVE_TIMEOUT_SECONDS = 30.0

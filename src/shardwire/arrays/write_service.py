@@ -31,10 +31,10 @@ from shardwire.errors import (
     PermissionDeniedError,
 )
 from shardwire.limits import MAX_LEASED_RECORDS_PER_USER, check_limit
-from shardwire.model import Ordering, Version, generate_id
+from shardwire.model.metadata import Ordering, Version, generate_id
+from shardwire.model.schema import deserialize_schema, serialize_schema, validate_schema
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller
-from shardwire.schema import deserialize_schema, serialize_schema, validate_schema
 
 _MIN_APPENDED_SHARD_BYTES = 512 << 10
 

@@ -22,7 +22,7 @@ from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS
 from shardwire.maintenance.repair_planning import MAX_EXCESS_UTILIZATION
 from shardwire.maintenance.snapshot import get_snapshot_reader, list_groups
-from shardwire.model import Extent, Shard
+from shardwire.model.metadata import Extent, Shard
 from shardwire.rpc.endpoint import Empty
 
 

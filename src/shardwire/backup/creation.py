@@ -31,7 +31,7 @@ from shardwire.errors import (
     ShardwireError,
 )
 from shardwire.maintenance.jobs import run_job
-from shardwire.model import Shard, Version, generate_id, get_original_id
+from shardwire.model.metadata import Shard, Version, generate_id, get_original_id
 from shardwire.rpc.endpoint import Caller
 from shardwire.scan.keys import get_key_object_id
 

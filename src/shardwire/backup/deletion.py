@@ -28,7 +28,7 @@ from shardwire.catalog import Transaction
 from shardwire.cluster.tasks import map_concurrently, run_all
 from shardwire.context import ControlContext
 from shardwire.errors import ConflictError, InvalidRequestError, ShardwireError
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.rpc.endpoint import Caller
 
 _Healths = Mapping[BackupLocation, Health]

@@ -41,11 +41,11 @@ from shardwire.backup.messages import (
     DirectoryEntry,
 )
 from shardwire.config import NodeConfig
-from shardwire.durable_files import sync_directory
 from shardwire.errors import CorruptDataError, DataUnavailableError, InvalidRequestError
 from shardwire.limits import validate_name
-from shardwire.model import generate_id
-from shardwire.private_files import ensure_private_directory
+from shardwire.model.metadata import generate_id
+from shardwire.system.durable_files import sync_directory
+from shardwire.system.private_files import ensure_private_directory
 
 _MAX_FILE_NAME_BYTES = 255
 # No array name contains "=".

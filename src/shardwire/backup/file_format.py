@@ -9,8 +9,8 @@ from io import BufferedReader
 from pathlib import Path
 
 from shardwire.catalog.serialization import Record, decode_record, encode_record
-from shardwire.checksum import compute_checksum
 from shardwire.errors import CorruptDataError, DataUnavailableError
+from shardwire.system.checksum import compute_checksum
 
 _PREFIX = struct.Struct("<IQ")
 

@@ -27,7 +27,7 @@ from shardwire.errors import (
     ShardwireError,
 )
 from shardwire.maintenance.jobs import run_job
-from shardwire.model import Shard, generate_id
+from shardwire.model.metadata import Shard, generate_id
 from shardwire.rpc.endpoint import Caller
 
 

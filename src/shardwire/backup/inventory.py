@@ -32,7 +32,7 @@ from shardwire.errors import (
 )
 from shardwire.maintenance.jobs import Request, Result, get_fan_out, run_job
 from shardwire.maintenance.messages import JobResponse
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from shardwire.rpc.endpoint import Endpoint
 
 

@@ -13,7 +13,7 @@ from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError, ShardwireError
 from shardwire.maintenance.messages import JOB_POLL_SECONDS
 from shardwire.maintenance.repair_loop import REPAIR_DELAY_SECONDS
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.endpoint import Empty
 
 _TIMEOUT_SECONDS = 2.0

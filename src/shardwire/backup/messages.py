@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from shardwire.arrays.messages import Identifier, StagedShard
 from shardwire.cluster.members import Member
 from shardwire.maintenance.messages import JobResponse
-from shardwire.model import Shard, Version
+from shardwire.model.metadata import Shard, Version
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 
 # The creation time in microseconds, and the version. An array's IDs sort in order of creation.

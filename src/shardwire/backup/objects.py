@@ -35,9 +35,8 @@ from shardwire.backup.messages import (
     SaveObjectsRequest,
 )
 from shardwire.backup.object_jobs import combine_errors
-from shardwire.checksum import compute_checksum
+from shardwire.concurrency.threads import create_bulk_pool
 from shardwire.context import WorkerContext
-from shardwire.durable_files import sync_directory
 from shardwire.encoding import Block
 from shardwire.encoding.tables import (
     CHECKSUM,
@@ -58,7 +57,8 @@ from shardwire.errors import (
 )
 from shardwire.maintenance.jobs import Lease
 from shardwire.store.objects import compute_layout
-from shardwire.threads import create_bulk_pool
+from shardwire.system.checksum import compute_checksum
+from shardwire.system.durable_files import sync_directory
 
 # Each thread waits for one file, so this is the depth of the disk's queue.
 _THREAD_COUNT = 16

@@ -15,9 +15,9 @@ from functools import partial
 from shardwire.backup.directory import get_array_directory, list_array_directories
 from shardwire.backup.operations import retry_step
 from shardwire.catalog import Transaction
+from shardwire.concurrency.threads import start_thread
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
-from shardwire.threads import start_thread
 
 logger = logging.getLogger(__name__)
 

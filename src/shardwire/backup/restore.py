@@ -38,7 +38,7 @@ from shardwire.errors import ArrayExistsError, ConflictError, CorruptDataError, 
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
 from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.repair import repair_all_shards
-from shardwire.model import Shard, Version, generate_id
+from shardwire.model.metadata import Shard, Version, generate_id
 from shardwire.rpc.endpoint import Caller
 from shardwire.security.principals import Permission
 from shardwire.transfer.reuse.search import copy_pull

@@ -27,7 +27,7 @@ from shardwire.manifest.lineage import get_lineage
 from shardwire.manifest.provenance import encode_provenance, list_spans
 from shardwire.manifest.storage import decode_manifest, read_manifest, save_manifest
 from shardwire.manifest.table import Manifest
-from shardwire.model import Extent, Shard
+from shardwire.model.metadata import Extent, Shard
 
 
 def save_shard(context: WorkerContext, request: ShardBackupRequest, lease: Lease) -> int:

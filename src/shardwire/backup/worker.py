@@ -16,13 +16,13 @@ from shardwire.backup.file_format import convert_os_errors
 from shardwire.backup.messages import BackupRequest, DirectoryEntry
 from shardwire.backup.objects import ObjectFiles, read_object
 from shardwire.backup.shards import load_saved_holders, load_shard, measure_shard, save_shard
-from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
 from shardwire.encoding.tables import list_blocks
 from shardwire.maintenance.jobs import Lease, Request, Result, register_job
 from shardwire.maintenance.messages import JobResponse
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty, Endpoint
+from shardwire.system.checksum import compute_checksum
 
 
 def register_worker(context: WorkerContext) -> None:

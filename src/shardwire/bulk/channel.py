@@ -26,11 +26,11 @@ from ssl import SSLSocket
 from typing import Any, Generic, NamedTuple, ParamSpec, TypeVar
 
 from shardwire.bulk.shared_memory import SharedMemory, attach_shared_memory
+from shardwire.concurrency.threads import record_remote_cpu_seconds
+from shardwire.concurrency.working_memory import RemoteReservation
 from shardwire.encoding.jit import Bytes, Words3D
 from shardwire.encoding.tables import BlockTable
 from shardwire.errors import ShardwireError
-from shardwire.threads import record_remote_cpu_seconds
-from shardwire.working_memory import RemoteReservation
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")

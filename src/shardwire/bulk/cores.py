@@ -8,7 +8,7 @@ import threading
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 
-from shardwire.threads import BULK_NICENESS
+from shardwire.concurrency.threads import BULK_NICENESS
 
 # From Linux 6.12, a waking thread preempts one whose time slice is longer. The default is 3 ms.
 _SLICE_NANOSECONDS = 4_000_000

@@ -13,7 +13,7 @@ from itertools import pairwise
 from typing import NoReturn
 
 from shardwire.bulk.process import ProcessSettings, run_bulk_process
-from shardwire.processes import (
+from shardwire.system.processes import (
     BULK_PROCESS_NAME,
     FORK_SERVER_NAME,
     exit_with_parent,

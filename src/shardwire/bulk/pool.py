@@ -29,10 +29,10 @@ from shardwire.bulk.cores import bind_to_core
 from shardwire.bulk.fork_server import ForkServer
 from shardwire.bulk.priority import ProcessPriority, can_leave_idle_class
 from shardwire.bulk.process import ProcessSettings
+from shardwire.concurrency.locks import create_short_lock
 from shardwire.errors import OverloadedError
-from shardwire.locks import create_short_lock
-from shardwire.processes import is_runnable
 from shardwire.store import BlockStore
+from shardwire.system.processes import is_runnable
 
 logger = logging.getLogger(__name__)
 

@@ -14,8 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache
 
-from shardwire.processes import is_runnable, read_cpu_seconds
-from shardwire.threads import BULK_NICENESS
+from shardwire.concurrency.threads import BULK_NICENESS
+from shardwire.system.processes import is_runnable, read_cpu_seconds
 
 # A process with work that gets less of a core than this is starved.
 _MIN_CORE_SHARE = 1 / 16

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from shardwire.bulk.channel import Channel, ChannelClosedError
 from shardwire.bulk.cores import bind_to_core, yield_to_commands
+from shardwire.concurrency.working_memory import limit_arenas, release_free_memory
 from shardwire.store.segment import SegmentMapping
-from shardwire.working_memory import limit_arenas, release_free_memory
 
 # Pages that the kernel has not merged into huge ones take 0.2% of their size in each process's
 # page tables, which would add up to a tenth of the store on a large node.

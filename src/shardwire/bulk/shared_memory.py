@@ -7,7 +7,7 @@ import weakref
 
 from cachetools import LRUCache
 
-from shardwire.processes import create_memory_file
+from shardwire.system.processes import create_memory_file
 
 _RETAINED_MAPPING_COUNT = 16
 

@@ -12,8 +12,8 @@ from shardwire.catalog.backend import INTERNAL_PREFIX, Entry, KeyRange, get_pref
 from shardwire.catalog.catalog import Catalog
 from shardwire.catalog.serialization import decode_record, encode_record
 from shardwire.catalog.state_files import save_state_file, try_load_state_file
-from shardwire.checksum import compute_checksum
 from shardwire.errors import CatalogUnavailableError
+from shardwire.system.checksum import compute_checksum
 
 logger = logging.getLogger(__name__)
 

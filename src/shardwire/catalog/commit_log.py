@@ -26,9 +26,9 @@ from msgspec import DecodeError, Raw, Struct, msgpack
 from shardwire.catalog.backend import Transaction
 from shardwire.catalog.serialization import decode_record, encode_record
 from shardwire.catalog.state_files import try_load_state_file, try_save_state_file
-from shardwire.checksum import compute_checksum
 from shardwire.errors import CorruptDataError, VersionMismatchError
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
+from shardwire.system.checksum import compute_checksum
 
 logger = logging.getLogger(__name__)
 

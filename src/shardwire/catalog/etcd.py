@@ -31,8 +31,8 @@ from shardwire.catalog.etcd_client import EtcdClient, EtcdRequest
 from shardwire.catalog.etcd_gateway import COMPACTED_TEXT, EtcdGateway, NoSpaceError
 from shardwire.catalog.etcd_messages import decode_response, encode_read, encode_transaction
 from shardwire.catalog.etcd_version import check_member_versions
+from shardwire.concurrency.futures import ignore_exception
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
-from shardwire.futures import ignore_exception
 
 SLOT_PREFIX = INTERNAL_PREFIX + "writers/"
 _MAX_CONCURRENT_WRITE_COUNT = 6

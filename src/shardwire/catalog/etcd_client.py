@@ -6,7 +6,6 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from shardwire.adaptive_timeout import AdaptiveTimeout
 from shardwire.catalog.backend import REQUEST_TIMEOUT_SECONDS
 from shardwire.catalog.etcd_gateway import (
     EtcdError,
@@ -17,6 +16,7 @@ from shardwire.catalog.etcd_gateway import (
     SessionEndedError,
 )
 from shardwire.catalog.etcd_messages import TRANSACTION_PATH
+from shardwire.concurrency.adaptive_timeout import AdaptiveTimeout
 from shardwire.errors import CatalogUnavailableError
 
 # A paused member accepts connections and never answers, so silence triggers another attempt.

@@ -19,7 +19,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
-from shardwire.futures import await_shielded, ignore_exception
+from shardwire.concurrency.futures import await_shielded, ignore_exception
 from shardwire.rpc import http
 from shardwire.rpc.stream_pool import CONNECT_TIMEOUT_SECONDS, Stream
 

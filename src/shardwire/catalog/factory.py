@@ -11,9 +11,9 @@ from shardwire.catalog.etcd import EtcdBackend
 from shardwire.catalog.sqlite import SqliteBackend
 from shardwire.config import CatalogConfig, NodeConfig
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError, VersionMismatchError
-from shardwire.private_files import ensure_private_directory
 from shardwire.rpc.credentials import create_tls_context, load_key_pair, read_credential
 from shardwire.store.index import has_records
+from shardwire.system.private_files import ensure_private_directory
 
 logger = logging.getLogger(__name__)
 

@@ -17,7 +17,7 @@ from shardwire.catalog.backend import (
 )
 from shardwire.catalog.serialization import decode_record, encode_record
 from shardwire.errors import InvalidRequestError
-from shardwire.model import NodeAddress, generate_id
+from shardwire.model.metadata import NodeAddress, generate_id
 
 IDENTITY_KEY = INTERNAL_PREFIX + "identity"
 MEMBER_PREFIX = "members/"

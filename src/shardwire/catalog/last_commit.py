@@ -13,8 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from shardwire.checksum import compute_checksum
-from shardwire.durable_files import sync_directory_entry
+from shardwire.system.checksum import compute_checksum
+from shardwire.system.durable_files import sync_directory_entry
 
 logger = logging.getLogger(__name__)
 

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from shardwire.catalog.backend import Backend, Entry, KeyRange, ReadResult
-from shardwire.futures import await_shielded, ignore_exception
+from shardwire.concurrency.futures import await_shielded, ignore_exception
 
 # etcd's default limit on the operations of a request.
 _MAX_RANGE_COUNT = 128

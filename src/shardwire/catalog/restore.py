@@ -27,7 +27,7 @@ from shardwire.catalog.identity import (
 )
 from shardwire.catalog.serialization import decode_record, encode_record
 from shardwire.errors import InvalidRequestError
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 
 # While a restore overwrites a stored copy, says that the mixture is still a checkpoint.
 _BASE_KEY = INTERNAL_PREFIX + "restore-base"

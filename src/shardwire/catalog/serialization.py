@@ -5,7 +5,7 @@ from typing import TypeVar
 import msgspec
 
 from shardwire.errors import CorruptDataError, VersionMismatchError
-from shardwire.zstd import compress_frame, decompress_frame
+from shardwire.system.zstd import compress_frame, decompress_frame
 
 FORMAT_VERSION = 1
 # In the first byte, if a zstd frame holds the MessagePack.

@@ -7,8 +7,8 @@ import tempfile
 from pathlib import Path
 
 from shardwire.catalog.serialization import Record, decode_record, encode_record
-from shardwire.checksum import compute_checksum
 from shardwire.errors import CorruptDataError, VersionMismatchError
+from shardwire.system.checksum import compute_checksum
 
 logger = logging.getLogger(__name__)
 

@@ -18,9 +18,9 @@ from shardwire.cli.output import (
 )
 from shardwire.cli.transfers import add_order_options
 from shardwire.cli.versions import add_if_version_option, add_version_option
-from shardwire.display import format_sections
+from shardwire.client.display import format_sections
 from shardwire.errors import ArrayNotFoundError
-from shardwire.signal_handlers import handle_signals
+from shardwire.system.signal_handlers import handle_signals
 
 _MAX_PRINTED_RANGE_COUNT = 20
 

@@ -16,7 +16,7 @@ from shardwire.cli.command import (
 from shardwire.cli.output import print_result
 from shardwire.errors import InvalidRequestError
 from shardwire.rpc.credentials import get_credential_expiry
-from shardwire.toml_files import load_toml
+from shardwire.system.toml_files import load_toml
 
 
 def register_commands(commands: Commands) -> None:

@@ -11,9 +11,9 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from shardwire.display import build_schema_table
-from shardwire.display import format_bytes as format_bytes
-from shardwire.display import format_table as format_table
+from shardwire.client.display import build_schema_table
+from shardwire.client.display import format_bytes as format_bytes
+from shardwire.client.display import format_table as format_table
 
 if TYPE_CHECKING:
     import pyarrow as pa

@@ -145,7 +145,7 @@ def initialize_cluster(arguments: argparse.Namespace) -> None:
 def add_node(arguments: argparse.Namespace) -> None:
     from shardwire.config import NodeConfig
     from shardwire.security import provisioning
-    from shardwire.toml_files import load_toml
+    from shardwire.system.toml_files import load_toml
 
     host = arguments.host
     directory = provisioning.add_node(

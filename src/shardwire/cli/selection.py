@@ -10,8 +10,8 @@ from typing import Any
 
 import shardwire
 from shardwire.cli.command import parse_assignment, parse_names
-from shardwire.column_spec import quote_name
 from shardwire.errors import InvalidRequestError
+from shardwire.model.column_spec import quote_name
 
 
 class StoreOnceAction(argparse.Action):

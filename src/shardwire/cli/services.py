@@ -99,7 +99,7 @@ def serve_flight(arguments: argparse.Namespace) -> None:
         raise shardwire.InvalidRequestError(
             f"--host {arguments.host} would receive tokens unencrypted: pass --tls or --no-tls"
         )
-    from shardwire.flight_gateway import FlightGateway
+    from shardwire.cli.flight_gateway import FlightGateway
 
     # pyarrow sends the caller the formatted exception of a not-found or invalid request.
     sys.tracebacklimit = 0

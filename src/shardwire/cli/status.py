@@ -4,8 +4,8 @@ import argparse
 
 from shardwire.cli.command import Commands, add_command, open_client
 from shardwire.cli.output import format_bytes, format_table, print_result
+from shardwire.client.display import format_losses
 from shardwire.cluster.messages import NodeStatus
-from shardwire.display import format_losses
 
 
 def register_commands(commands: Commands) -> None:

@@ -15,10 +15,10 @@ from shardwire.cli.command import (
 from shardwire.cli.output import format_bytes, format_table, print_result
 from shardwire.cli.selection import add_selection_options, read_selection_options
 from shardwire.cli.versions import add_if_version_option
+from shardwire.client.display import format_sections
 from shardwire.client.transfers import Transfer
-from shardwire.display import format_sections
 from shardwire.errors import InsufficientMemoryError, ShardwireError
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from shardwire.transfer.messages import TransferStatus
 
 _SLICE_OPTIONS = (

@@ -7,7 +7,7 @@ from shardwire.client.arguments import build_message, convert_argument
 from shardwire.client.session import Session
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import validate_name
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from shardwire.rpc.endpoint import Empty, Endpoint
 from shardwire.security import messages
 from shardwire.security.messages import AuditReport, GrantRequest, PrincipalInfo, TokenRequest

@@ -7,8 +7,8 @@ from typing import Annotated, Any, Literal, TypeVar, cast
 import msgspec
 
 from shardwire.arrays.messages import VersionName
-from shardwire.column_spec import ColumnSpecs, check_column_limits
 from shardwire.errors import InvalidRequestError
+from shardwire.model.column_spec import ColumnSpecs, check_column_limits
 from shardwire.rpc.protocol import convert_to_builtin
 
 Message = TypeVar("Message", bound=msgspec.Struct)

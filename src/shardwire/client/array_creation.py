@@ -17,10 +17,10 @@ from shardwire.errors import (
     TransferFailedError,
     VersionChangedError,
 )
+from shardwire.model.schema import deserialize_schema
 from shardwire.query import messages
 from shardwire.query.row_queries import compile_row_query
 from shardwire.query.statement import get_array_name, parse_select
-from shardwire.schema import deserialize_schema
 
 if TYPE_CHECKING:
     from shardwire.arrays.messages import WriteMode

@@ -25,10 +25,10 @@ from shardwire.client.arguments import (
 from shardwire.client.fork_guard import check_fork_imports
 from shardwire.client.session import Session
 from shardwire.client.subsets import build_subset
-from shardwire.column_spec import bind_column_times
 from shardwire.limits import validate_name
+from shardwire.model.column_spec import bind_column_times
+from shardwire.model.statement_time import bind_time
 from shardwire.rpc.endpoint import Empty
-from shardwire.statement_time import bind_time
 
 if TYPE_CHECKING:
     import pyarrow as pa

@@ -19,7 +19,7 @@ from shardwire.errors import (
 )
 from shardwire.limits import validate_name
 from shardwire.maintenance.messages import JobResponse
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from shardwire.rpc.endpoint import Endpoint, Request
 
 

@@ -8,7 +8,7 @@ from collections.abc import Hashable, MutableMapping
 from cachetools import LRUCache, TTLCache
 
 from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, LEASE_TTL_SECONDS, Receipt
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 
 # Nobody renews an unused intent. This leaves the time for its first renewals.
 _MAX_AGE_SECONDS = LEASE_TTL_SECONDS - 2.5 * LEASE_RENEWAL_SECONDS

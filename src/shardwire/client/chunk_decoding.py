@@ -11,7 +11,7 @@ import time
 import pyarrow as pa
 
 from shardwire.client.fork_guard import check_fork_imports
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.data_client import DataClient
 from shardwire.scan import decoded_chunks
 from shardwire.scan.chunks import ChunkRequest

@@ -15,7 +15,7 @@ from shardwire.cluster.messages import (
 )
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError
 from shardwire.maintenance.losses.messages import DELETE_LOST_ROWS, DeleteLostRequest
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from shardwire.rpc.endpoint import Empty
 
 _DRAIN_POLL_SECONDS = 0.25

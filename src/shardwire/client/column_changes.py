@@ -28,7 +28,7 @@ class ColumnCommands:
         check_fork_imports()
         import pyarrow as pa
 
-        from shardwire.schema import serialize_schema, validate_schema
+        from shardwire.model.schema import serialize_schema, validate_schema
 
         fields = [fields] if isinstance(fields, pa.Field) else fields
         require_instance("fields", fields, pa.Schema, list, tuple)
@@ -90,7 +90,7 @@ def _serialize_type(data_type: pa.DataType) -> bytes:
     check_fork_imports()
     import pyarrow as pa
 
-    from shardwire.schema import serialize_schema, validate_schema
+    from shardwire.model.schema import serialize_schema, validate_schema
 
     require_instance("type", data_type, pa.DataType)
     validate_schema(schema := pa.schema({"type": data_type}))

@@ -9,8 +9,7 @@ import pyarrow as pa
 from shardwire.arrays.messages import DescribedVersion
 from shardwire.catalog.serialization import decode_record
 from shardwire.client.dictionaries import hide_dictionaries
-from shardwire.column_spec import describe_columns
-from shardwire.display import (
+from shardwire.client.display import (
     Displayable,
     Section,
     Table,
@@ -18,8 +17,9 @@ from shardwire.display import (
     format_bytes,
     format_losses,
 )
-from shardwire.model import Ordering, get_original_id
-from shardwire.schema import deserialize_schema, get_field_id
+from shardwire.model.column_spec import describe_columns
+from shardwire.model.metadata import Ordering, get_original_id
+from shardwire.model.schema import deserialize_schema, get_field_id
 from shardwire.transfer.reuse.messages import PullRecord
 
 

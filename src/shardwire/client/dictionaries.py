@@ -23,7 +23,7 @@ from shardwire.arrays.categories import (
     record_categories,
 )
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import build_binary_array, hide_field_ids, remove_recorded_dictionary
+from shardwire.model.schema import build_binary_array, hide_field_ids, remove_recorded_dictionary
 
 
 class DictionaryRecorder:

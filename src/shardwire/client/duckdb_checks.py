@@ -6,7 +6,7 @@ from typing import Any
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
-from shardwire.leaves import iterate_leaves
+from shardwire.model.leaves import iterate_leaves
 
 # The export drops the offset of a time, and has the padding of a bit string.
 _LOSSY_TYPES = {"time with time zone", "bit"}

@@ -14,8 +14,8 @@ from shardwire.client.splitting import measure_batches
 from shardwire.client.writing import OpenWrite, encode_inline_rows
 from shardwire.errors import InsufficientMemoryError, InvalidRequestError
 from shardwire.limits import MAX_KEY_BYTES, MAX_KEY_COUNT, check_limit, validate_name
+from shardwire.model.schema import deserialize_schema, serialize_schema
 from shardwire.query import messages
-from shardwire.schema import deserialize_schema, serialize_schema
 
 
 def commit_rows(

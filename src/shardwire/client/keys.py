@@ -23,7 +23,9 @@ from shardwire.errors import (
     TransferFailedError,
 )
 from shardwire.limits import MAX_KEY_COLUMN_COUNT, check_limit
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
+from shardwire.model.schema import serialize_schema, validate_schema
+from shardwire.model.subset import KeySet
 from shardwire.rpc.endpoint import Endpoint, Request
 from shardwire.scan.key_format import build_plain_schema, check_key_limits, encode_keys
 from shardwire.scan.key_messages import (
@@ -35,8 +37,6 @@ from shardwire.scan.key_messages import (
     StageKeysRequest,
 )
 from shardwire.scan.key_upload import send_keys
-from shardwire.schema import serialize_schema, validate_schema
-from shardwire.subset import KeySet
 
 _RETRY_SECONDS = 0.2
 

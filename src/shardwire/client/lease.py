@@ -22,7 +22,7 @@ from shardwire.errors import (
     OverloadedError,
     ShardwireError,
 )
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.rpc.protocol import SERVER_IDLE_TIMEOUT

@@ -17,7 +17,7 @@ import numpy.typing as npt
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
-from shardwire.leaves import list_leaf_types, map_leaves
+from shardwire.model.leaves import list_leaf_types, map_leaves
 
 _SPARK_SCHEMA_KEY = b"org.apache.spark.sql.parquet.row.metadata"
 _SPARK_VERSION_KEY = b"org.apache.spark.version"

@@ -27,7 +27,7 @@ from shardwire.errors import (
     ShardwireError,
 )
 from shardwire.limits import validate_name
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 
 # A pickled object's pin outlives it by this much, so that the receiver can take its own.
 _HANDOVER_SECONDS = 5.0

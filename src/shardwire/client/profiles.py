@@ -8,7 +8,7 @@ from msgspec import Struct
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import suggest_name, validate_name
 from shardwire.rpc.credentials import ClientCredentials
-from shardwire.toml_files import load_toml, save_toml
+from shardwire.system.toml_files import load_toml, save_toml
 
 PROFILE_VARIABLE = "SHARDWIRE_PROFILE"
 DEFAULT_PROFILE = "default"

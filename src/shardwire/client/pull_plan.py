@@ -1,6 +1,6 @@
 """The result of `Client.plan_pull`."""
 
-from shardwire.display import Displayable, Section, Table, format_bytes
+from shardwire.client.display import Displayable, Section, Table, format_bytes
 from shardwire.transfer import messages
 
 

@@ -14,9 +14,9 @@ from typing import TypeAlias
 import pyarrow as pa
 
 from shardwire.arrays.categories import has_order
-from shardwire.column_spec import quote_name
 from shardwire.limits import MAX_FILTER_DEPTH, MAX_FILTER_LENGTH
-from shardwire.schema import is_string_type
+from shardwire.model.column_spec import quote_name
+from shardwire.model.schema import is_string_type
 
 # A level of the tree takes up to two of the parser's.
 _MAX_DEPTH = MAX_FILTER_DEPTH // 2 - 4

@@ -26,16 +26,16 @@ from shardwire.errors import (
     DataUnavailableError,
     InvalidRequestError,
 )
-from shardwire.foreign_metadata import remove_stale_metadata
-from shardwire.host_limits import count_cores
-from shardwire.model import generate_id
+from shardwire.model.foreign_metadata import remove_stale_metadata
+from shardwire.model.metadata import generate_id
+from shardwire.model.schema import deserialize_schema, get_fixed_size
+from shardwire.model.subset import Subset
 from shardwire.scan.chunks import MAX_CHUNK_RANGE_COUNT, ChunkRequest
 from shardwire.scan.fetch import get_count_timeout, list_pieces
 from shardwire.scan.holders import try_holders
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces
-from shardwire.schema import deserialize_schema, get_fixed_size
-from shardwire.subset import Subset
+from shardwire.system.host_limits import count_cores
 
 _FETCH_THREAD_COUNT = 12
 _COUNT_THREAD_COUNT = 8

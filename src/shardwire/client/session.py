@@ -16,7 +16,7 @@ from shardwire.client.receipt_timer import ReceiptTimer
 from shardwire.cluster.members import Member
 from shardwire.errors import DataUnavailableError, OutcomeUnknownError, ShardwireError
 from shardwire.limits import validate_name
-from shardwire.model import NodeAddress, generate_id
+from shardwire.model.metadata import NodeAddress, generate_id
 from shardwire.query.messages import QUERY
 from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.credentials import Credentials

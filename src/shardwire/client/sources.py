@@ -36,7 +36,7 @@ from shardwire.client.streams import (
     forget_stream,
 )
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import is_nested_type, replace_json_types, validate_schema
+from shardwire.model.schema import is_nested_type, replace_json_types, validate_schema
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from shardwire.encoding.arrow import get_format
 from shardwire.encoding.nested import measure_nested
-from shardwire.schema import get_fixed_size, is_nested_type, is_string_type
+from shardwire.model.schema import get_fixed_size, is_nested_type, is_string_type
 
 # Below this size, the objects of a column may take more memory than its values.
 _SMALL_COLUMN_BYTES = 4096

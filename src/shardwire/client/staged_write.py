@@ -17,7 +17,7 @@ from shardwire.client.sources import open_source
 from shardwire.client.staging import Stager
 from shardwire.client.writing import create_recorder, open_write
 from shardwire.errors import InvalidRequestError, OutcomeUnknownError, ShardwireError
-from shardwire.schema import (
+from shardwire.model.schema import (
     deserialize_schema,
     replace_json_types,
     serialize_schema,

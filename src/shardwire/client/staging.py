@@ -16,7 +16,6 @@ from shardwire.arrays import layout, messages
 from shardwire.arrays.messages import StagedExtent, StagedShard, WritePlan
 from shardwire.arrays.placement import get_scatter_offset
 from shardwire.arrays.upload import Uploader
-from shardwire.checksum import compute_checksum
 from shardwire.client.parallel import map_parallel
 from shardwire.client.session import Session
 from shardwire.client.splitting import BatchCursor, measure_batches
@@ -29,6 +28,7 @@ from shardwire.errors import (
     ShardwireError,
 )
 from shardwire.limits import MAX_VALUE_BYTES, check_limit
+from shardwire.system.checksum import compute_checksum
 
 Result = TypeVar("Result")
 

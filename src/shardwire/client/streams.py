@@ -8,7 +8,7 @@ from weakref import WeakValueDictionary
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import is_nested_type, is_supported_type
+from shardwire.model.schema import is_nested_type, is_supported_type
 
 _MAX_RETAINED_STREAM_COUNT = 256
 _LARGE_FORMS = {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}

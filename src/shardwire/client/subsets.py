@@ -10,7 +10,7 @@ from shardwire.client.arguments import RangeIndexOption, build_message, require_
 from shardwire.client.fork_guard import check_fork_imports
 from shardwire.client.session import Session
 from shardwire.errors import InvalidRequestError
-from shardwire.subset import MAX_ROW_INDEX, Subset
+from shardwire.model.subset import MAX_ROW_INDEX, Subset
 
 # See KeyUpload.stage_keys. The array's nodes have the keys until the context exits.
 StageKeys = Callable[..., AbstractContextManager[None]]

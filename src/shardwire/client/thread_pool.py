@@ -10,8 +10,8 @@ from collections.abc import Callable
 from queue import Empty, SimpleQueue
 from typing import Any, Generic, TypeVar
 
+from shardwire.concurrency.threads import start_thread
 from shardwire.errors import InvalidRequestError
-from shardwire.threads import start_thread
 
 Result = TypeVar("Result")
 

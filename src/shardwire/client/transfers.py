@@ -19,9 +19,9 @@ from shardwire.client.arguments import (
 from shardwire.client.pull_plan import PullPlan
 from shardwire.client.session import Session
 from shardwire.client.subsets import StageKeys, build_subset
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
+from shardwire.model.subset import Subset
 from shardwire.rpc.endpoint import Empty
-from shardwire.subset import Subset
 from shardwire.transfer import messages
 from shardwire.transfer.messages import OutboundPin, SliceSpec, TransferStatus
 

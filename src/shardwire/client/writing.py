@@ -39,7 +39,7 @@ from shardwire.errors import (
     VersionMismatchError,
 )
 from shardwire.limits import validate_name
-from shardwire.schema import deserialize_schema, serialize_schema
+from shardwire.model.schema import deserialize_schema, serialize_schema
 
 # A stream that ends within this size is written like a table, without moving its extents.
 STREAM_BUFFER_BYTES = 64 << 20

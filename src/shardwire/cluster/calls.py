@@ -16,7 +16,7 @@ from shardwire.errors import (
     DataUnavailableError,
     OverloadedError,
 )
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.async_client import AsyncClient
 from shardwire.rpc.endpoint import Access, Empty, Endpoint, Request, Response
 from shardwire.rpc.suspects import Suspects

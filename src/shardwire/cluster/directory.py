@@ -5,12 +5,12 @@ import struct
 from collections.abc import Mapping
 
 from shardwire.catalog import decode_record, encode_record
-from shardwire.checksum import compute_checksum
 from shardwire.cluster.members import Member, MemberView
+from shardwire.concurrency.locks import create_short_lock
 from shardwire.config import NodeConfig
 from shardwire.errors import NodeUnreachableError
-from shardwire.locks import create_short_lock
-from shardwire.processes import create_memory_file
+from shardwire.system.checksum import compute_checksum
+from shardwire.system.processes import create_memory_file
 
 # The first byte says whether the node has passed the release check.
 _HEADER_OFFSET = 1

@@ -7,10 +7,10 @@ extent, and records which holders shared a domain. That proof lapses when those 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 
-from shardwire.checksum import compute_checksum
 from shardwire.cluster.members import Member
 from shardwire.cluster.placement import is_writable
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
+from shardwire.system.checksum import compute_checksum
 
 # The failure domain by node ID. An unknown node counts as a domain of its own.
 Domains = Mapping[int, str]

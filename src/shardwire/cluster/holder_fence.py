@@ -13,8 +13,8 @@ from shardwire.cluster.members import MemberView
 from shardwire.cluster.membership import CHANGE_KEY, Membership
 from shardwire.cluster.placement import is_writable
 from shardwire.errors import ConflictError
-from shardwire.model import Shard, Version
-from shardwire.model import list_holders as list_holders
+from shardwire.model.metadata import Shard, Version
+from shardwire.model.metadata import list_holders as list_holders
 
 
 async def load_holder_fence(

@@ -31,10 +31,10 @@ from shardwire.cluster.silence import (
     TICK_SECONDS,
     collect_results,
 )
+from shardwire.concurrency.futures import await_shielded
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, NodeUnreachableError, ShardwireError
-from shardwire.futures import await_shielded
-from shardwire.model import Version
+from shardwire.model.metadata import Version
 from shardwire.rpc.async_client import is_host_reachable
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Empty

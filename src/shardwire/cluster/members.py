@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from shardwire.errors import NodeUnreachableError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.suspects import Suspects
 
 

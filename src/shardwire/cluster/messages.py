@@ -2,9 +2,9 @@
 
 from msgspec import Struct
 
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
+from shardwire.model.traffic import Traffic
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
-from shardwire.traffic import Traffic
 
 
 class NodeUsage(Struct, frozen=True):

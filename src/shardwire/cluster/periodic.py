@@ -6,8 +6,8 @@ import random
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from shardwire.concurrency.futures import ignore_exception
 from shardwire.errors import ShardwireError
-from shardwire.futures import ignore_exception
 
 logger = logging.getLogger(__name__)
 

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from shardwire.cluster.members import Member
+from shardwire.concurrency.futures import ignore_exception
 from shardwire.errors import ShardwireError
-from shardwire.futures import ignore_exception
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.async_client import AsyncClient
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 

@@ -22,7 +22,7 @@ from typing import NoReturn, TypeVar
 from shardwire.cluster.members import MemberView
 from shardwire.cluster.tasks import discard_task
 from shardwire.errors import NodeUnreachableError, ShardwireError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.async_client import is_host_reachable
 from shardwire.rpc.suspects import Suspects
 

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypeVar
 
-from shardwire.futures import ignore_exception
+from shardwire.concurrency.futures import ignore_exception
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")

@@ -44,7 +44,12 @@ from shardwire.encoding.strings import (
     read_prefixes,
 )
 from shardwire.errors import CorruptDataError, InvalidRequestError
-from shardwire.schema import get_fixed_size, has_string_blocks, is_nested_type, is_supported_type
+from shardwire.model.schema import (
+    get_fixed_size,
+    has_string_blocks,
+    is_nested_type,
+    is_supported_type,
+)
 
 _BUFFER_ALIGNMENT = 64
 _BITMAP_OFFSET = 8 * (HEADER_WORDS + STREAM_HEADER_WORDS)

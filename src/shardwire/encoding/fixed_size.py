@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from shardwire.encoding.jit import Bytes
 from shardwire.errors import CorruptDataError
-from shardwire.schema import get_fixed_size, is_vector_type
+from shardwire.model.schema import get_fixed_size, is_vector_type
 
 
 def _get_validity(array: pa.Array) -> NDArray[np.bool_]:

@@ -30,8 +30,8 @@ from numba.core.codegen import get_host_cpu_features
 from numba.core.registry import cpu_target
 from numba.extending import register_jitable
 
-from shardwire.checksum import compute_checksum
-from shardwire.host_limits import count_cores
+from shardwire.system.checksum import compute_checksum
+from shardwire.system.host_limits import count_cores
 
 Bytes = npt.NDArray[np.uint8]
 Words = npt.NDArray[np.int64]

@@ -15,7 +15,7 @@ from shardwire.encoding.bits import unsigned
 from shardwire.encoding.errors import TypeOverflowError
 from shardwire.encoding.jit import Bytes, Words, kernel
 from shardwire.errors import CorruptDataError, InvalidRequestError
-from shardwire.schema import is_string_type
+from shardwire.model.schema import is_string_type
 
 Mask = NDArray[np.bool_]
 

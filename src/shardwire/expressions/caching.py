@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 from cachetools import LRUCache, cached
 
 from shardwire.limits import MAX_FILTER_LENGTH
-from shardwire.schema import compute_cache_weight
+from shardwire.model.schema import compute_cache_weight
 
 Text = TypeVar("Text")
 Schema = TypeVar("Schema")

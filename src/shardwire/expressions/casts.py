@@ -29,7 +29,7 @@ from shardwire.expressions.expression import (
     require_kind,
 )
 from shardwire.expressions.literals import parse_binary, parse_time, parse_time_of_day, parse_uuid
-from shardwire.schema import is_nested_type
+from shardwire.model.schema import is_nested_type
 
 _LITERAL_PARSERS = {
     Kind.TIME: parse_time,

@@ -7,11 +7,11 @@ import numpy as np
 import pyarrow as pa
 from sqlglot import exp
 
+from shardwire.concurrency.working_memory import reserve_working_memory
 from shardwire.encoding import Block, get_logical_bytes
 from shardwire.expressions.columns import ColumnResolver
 from shardwire.expressions.compiler import split_terms
 from shardwire.expressions.rows import BlockRows
-from shardwire.working_memory import reserve_working_memory
 
 MAX_EVALUATION_BYTES = 64 << 20
 

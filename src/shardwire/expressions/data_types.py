@@ -10,7 +10,12 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from shardwire.schema import is_nested_type, is_string_type, list_child_fields, replace_child_types
+from shardwire.model.schema import (
+    is_nested_type,
+    is_string_type,
+    list_child_fields,
+    replace_child_types,
+)
 
 MAX_DECIMAL128_PRECISION = 38
 MAX_DECIMAL_PRECISION = 76

@@ -8,6 +8,7 @@ from typing import Concatenate, ParamSpec
 
 import pyarrow as pa
 
+from shardwire.concurrency.working_memory import reserve_working_memory
 from shardwire.errors import InsufficientMemoryError, InvalidRequestError
 from shardwire.expressions.conditions import FALSE, NULL, OPAQUE, TRUE, Condition, InRanges
 from shardwire.expressions.data_types import (
@@ -20,7 +21,6 @@ from shardwire.expressions.data_types import (
 from shardwire.expressions.masks import pack_mask
 from shardwire.expressions.rows import Rows
 from shardwire.limits import MAX_VALUE_BYTES, check_limit
-from shardwire.working_memory import reserve_working_memory
 
 Parameters = ParamSpec("Parameters")
 _defers_errors = ContextVar("defers_errors", default=False)

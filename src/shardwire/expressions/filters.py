@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 from sqlglot import exp
 
+from shardwire.concurrency.working_memory import reserve_working_memory
 from shardwire.encoding import (
     ALL_ROWS,
     NO_ROWS,
@@ -47,7 +48,6 @@ from shardwire.expressions.simplification import (
     is_exact,
 )
 from shardwire.limits import MAX_FILTER_LENGTH
-from shardwire.working_memory import reserve_working_memory
 
 
 class Filter:

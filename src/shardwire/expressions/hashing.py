@@ -10,7 +10,7 @@ from shardwire.encoding.jit import Words
 from shardwire.expressions.data_types import get_unit, view_physical_values
 from shardwire.expressions.expression import Expression, build_call, require_comparable
 from shardwire.expressions.rows import Rows
-from shardwire.schema import has_string_blocks
+from shardwire.model.schema import has_string_blocks
 
 
 def hash_columns(columns: Iterable[pa.Array], row_count: int) -> pa.UInt64Array:

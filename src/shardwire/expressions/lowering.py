@@ -33,7 +33,7 @@ from shardwire.expressions.conditions import (
 from shardwire.expressions.data_types import view_physical_values
 from shardwire.expressions.float16 import get_kernel_type
 from shardwire.expressions.simplification import MAX_UNROLLED_KEY_COUNT, Simplifier
-from shardwire.schema import has_string_blocks
+from shardwire.model.schema import has_string_blocks
 
 # In the order of their cost per row.
 _TEST_TYPES = (

@@ -37,7 +37,7 @@ from shardwire.expressions.expression import (
 )
 from shardwire.expressions.rows import Rows
 from shardwire.limits import suggest_name
-from shardwire.schema import is_string_type
+from shardwire.model.schema import is_string_type
 
 
 class _Elements(NamedTuple):

@@ -7,7 +7,7 @@ from sqlglot.dialects.duckdb import DuckDB
 
 from shardwire.expressions.grammar import ExpressionParser
 from shardwire.limits import MAX_FILTER_DEPTH, check_limit
-from shardwire.statement_time import split_time
+from shardwire.model.statement_time import split_time
 
 # The key in a clock function's `meta` for the time that `bind_time` gave to the text.
 BOUND_TIME_KEY = "bound_time"

@@ -9,13 +9,6 @@ import msgspec
 import pyarrow as pa
 from sqlglot import exp
 
-from shardwire.checksum import compute_checksum
-from shardwire.column_spec import (
-    ColumnSpec,
-    ColumnSpecs,
-    check_column_limits,
-    measure_expressions,
-)
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions.caching import cache_compilation
 from shardwire.expressions.casts import build_assignment
@@ -27,8 +20,15 @@ from shardwire.expressions.expression import Expression
 from shardwire.expressions.parsing import BOUND_TIME_KEY, parse_sql
 from shardwire.expressions.tokens import match_column_name
 from shardwire.limits import MAX_QUERY_LENGTH
-from shardwire.schema import deserialize_schema, serialize_schema, validate_schema
-from shardwire.statement_time import split_time
+from shardwire.model.column_spec import (
+    ColumnSpec,
+    ColumnSpecs,
+    check_column_limits,
+    measure_expressions,
+)
+from shardwire.model.schema import deserialize_schema, serialize_schema, validate_schema
+from shardwire.model.statement_time import split_time
+from shardwire.system.checksum import compute_checksum
 
 _MALFORMED_METADATA_ERRORS = (ValueError, LookupError, TypeError, AttributeError, RecursionError)
 

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 import pyarrow as pa
 
+from shardwire.concurrency.working_memory import reserve_working_memory
 from shardwire.encoding import (
     Block,
     Indices,
@@ -18,8 +19,7 @@ from shardwire.encoding import (
     get_row_count,
 )
 from shardwire.expressions.data_types import get_compute_type
-from shardwire.schema import is_string_type
-from shardwire.working_memory import reserve_working_memory
+from shardwire.model.schema import is_string_type
 
 GetBlock = Callable[[int], Block]
 

@@ -22,8 +22,8 @@ from shardwire.expressions.float16 import convert_keys_to_bits
 from shardwire.expressions.literals import build_physical_array
 from shardwire.expressions.rounding import rescale_decimals, round_decimals, view_scale
 from shardwire.limits import check_limit
-from shardwire.schema import has_string_blocks
-from shardwire.subset import Subset
+from shardwire.model.schema import has_string_blocks
+from shardwire.model.subset import Subset
 
 # Each one can double the keys, because the two zeros have different bits.
 _MAX_FLOAT16_KEY_COLUMN_COUNT = 2

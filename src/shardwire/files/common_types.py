@@ -3,7 +3,7 @@
 import pyarrow as pa
 
 from shardwire.arrays.compatibility import get_plain_form
-from shardwire.schema import (
+from shardwire.model.schema import (
     has_same_structure,
     is_nested_type,
     is_vector_type,

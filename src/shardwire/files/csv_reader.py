@@ -26,8 +26,8 @@ from shardwire.files.formats import CsvOptions, InferenceError
 from shardwire.files.implicit_columns import UNNAMED_INDEX_COLUMN
 from shardwire.files.time_parser import TimeParser, is_timestamp_or_date
 from shardwire.files.uuids import parse_uuids
-from shardwire.host_limits import count_cores
 from shardwire.limits import suggest_name
+from shardwire.system.host_limits import count_cores
 
 logger = logging.getLogger(__name__)
 

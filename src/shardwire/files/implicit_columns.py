@@ -14,7 +14,7 @@ import pyarrow as pa
 from shardwire.arrays.range_index import add_index_fields, list_named_ranges, remove_range_indexes
 from shardwire.client.arguments import RangeIndexOption
 from shardwire.errors import InvalidRequestError
-from shardwire.schema import is_string_type
+from shardwire.model.schema import is_string_type
 
 logger = logging.getLogger(__name__)
 

@@ -12,7 +12,7 @@ from shardwire.errors import InvalidRequestError
 from shardwire.files.arrow_reader import open_arrow
 from shardwire.files.formats import DELIMITERS, CsvOptions, FileFormat
 from shardwire.files.parquet_reader import open_parquet, sample_column
-from shardwire.schema import is_vector_type, replace_json_types
+from shardwire.model.schema import is_vector_type, replace_json_types
 
 # Consecutive rows of one file. An open part decodes a bounded number of batches in advance.
 Part = Iterable[pa.RecordBatch]

@@ -12,7 +12,7 @@ from shardwire.files.formats import DELIMITERS, CsvOptions, infer_format
 from shardwire.files.reader import open_files
 from shardwire.files.text_values import is_numeric, parse_keys
 from shardwire.files.time_parser import is_timestamp_or_date
-from shardwire.schema import is_string_type
+from shardwire.model.schema import is_string_type
 
 
 def open_keys_file(

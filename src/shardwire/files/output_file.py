@@ -11,9 +11,9 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from shardwire.durable_files import choose_temporary_path, replace_file
 from shardwire.errors import InvalidRequestError
-from shardwire.signal_handlers import handle_signals
+from shardwire.system.durable_files import choose_temporary_path, replace_file
+from shardwire.system.signal_handlers import handle_signals
 
 _TERMINATION_SIGNALS = (signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT)
 

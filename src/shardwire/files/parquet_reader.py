@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from shardwire.client.parallel import prefetch_items
-from shardwire.leaves import iterate_leaves
+from shardwire.model.leaves import iterate_leaves
 
 _BATCH_BYTES = 16 << 20
 _MAX_BATCH_ROWS = 131_072

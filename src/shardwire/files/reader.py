@@ -35,7 +35,7 @@ from shardwire.files.input_file import (
     convert_errors,
 )
 from shardwire.files.parquet_reader import estimate_logical_bytes, find_inexact_int96_columns
-from shardwire.host_limits import count_cores
+from shardwire.system.host_limits import count_cores
 
 logger = logging.getLogger(__name__)
 

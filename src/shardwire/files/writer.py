@@ -13,8 +13,8 @@ from shardwire.errors import InvalidRequestError
 from shardwire.files.formats import COMPRESSION_CODECS, DELIMITERS, MAX_CSV_ROW_BYTES, FileFormat
 from shardwire.files.output_file import is_special_file, open_output
 from shardwire.files.parquet_concatenation import concatenate_parquet, serialize_parquet
-from shardwire.host_limits import count_cores
-from shardwire.leaves import list_leaf_types, map_leaf_types, map_leaves
+from shardwire.model.leaves import list_leaf_types, map_leaf_types, map_leaves
+from shardwire.system.host_limits import count_cores
 
 # Each thread holds one row group or batch.
 _MAX_THREAD_COUNT = 12

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from shardwire.config import load_config, parse_address
 from shardwire.errors import InvalidRequestError, ShardwireError
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.credentials import ClientCredentials, generate_credential_id, read_credential
 from shardwire.rpc.endpoint import Empty, Endpoint, Request
@@ -16,7 +16,7 @@ from shardwire.rpc.job_tokens import generate_job_token, sign_claims
 from shardwire.security.credentials import ClusterAuthority
 from shardwire.security.messages import REVOKE_CREDENTIAL, RevokeCredentialRequest
 from shardwire.security.provisioning import list_node_configs
-from shardwire.toml_files import save_toml
+from shardwire.system.toml_files import save_toml
 
 MAX_VALID_DAYS = 3650
 _REVOCATION_TIMEOUT_SECONDS = 30.0

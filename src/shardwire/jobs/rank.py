@@ -10,7 +10,6 @@ from contextlib import ExitStack, closing
 
 from shardwire.config import NodeConfig, save_config
 from shardwire.errors import ShardwireError
-from shardwire.host_limits import count_cores
 from shardwire.jobs.directories import create_rank_directory
 from shardwire.jobs.leader import Leader
 from shardwire.jobs.options import START_TIMEOUT_SECONDS, STOP_TIMEOUT_SECONDS, JobOptions
@@ -20,7 +19,8 @@ from shardwire.local.cleanup import CleanupProcess
 from shardwire.local.etcd import require_etcd
 from shardwire.local.resources import reserve_port
 from shardwire.node.host_checks import check_memory_budget
-from shardwire.private_files import write_private_file
+from shardwire.system.host_limits import count_cores
+from shardwire.system.private_files import write_private_file
 
 _RESTART_DELAY_SECONDS = 1.0
 

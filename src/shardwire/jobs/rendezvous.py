@@ -26,11 +26,11 @@ from msgspec import Struct, json
 
 from shardwire.config import CatalogConfig, CredentialsConfig, PeerConfig
 from shardwire.errors import InvalidRequestError
-from shardwire.private_files import write_private_file
 from shardwire.rpc.credentials import create_tls_context, load_key_pair, read_credential
 from shardwire.rpc.sockets import create_listener, set_socket_options
 from shardwire.security.credentials import ClusterAuthority
-from shardwire.toml_files import load_toml, save_toml
+from shardwire.system.private_files import write_private_file
+from shardwire.system.toml_files import load_toml, save_toml
 
 _SERVER_NAME = "leader.shardwire.internal"
 _CONNECT_TIMEOUT_SECONDS = 10.0

@@ -16,10 +16,10 @@ import urllib3
 
 from shardwire.config import CatalogConfig
 from shardwire.errors import CatalogUnavailableError, InvalidRequestError
-from shardwire.host_limits import count_cores
 from shardwire.local.resources import reserve_port
 from shardwire.security.credentials import ClusterAuthority
 from shardwire.security.provisioning import ETCD_SPACE_OPTIONS
+from shardwire.system.host_limits import count_cores
 
 MEMBER_COUNT = 3
 

@@ -14,7 +14,7 @@ from shardwire.errors import InvalidRequestError, ShardwireError
 from shardwire.local.cleanup import has_running_thread, is_process_alive, list_processes
 from shardwire.local.fork_server import ForkServer, StartNode, read_log_tail
 from shardwire.local.network import Host, ShapedNetwork
-from shardwire.processes import BULK_PROCESS_NAME, FORK_SERVER_NAME, read_process_name
+from shardwire.system.processes import BULK_PROCESS_NAME, FORK_SERVER_NAME, read_process_name
 
 _START_TIMEOUT_SECONDS = 180.0
 _PAUSE_TIMEOUT_SECONDS = 5.0

@@ -6,7 +6,7 @@ import socket
 from ipaddress import IPv4Network
 from pathlib import Path
 
-from shardwire.host_limits import count_cores, get_memory_limit
+from shardwire.system.host_limits import count_cores, get_memory_limit
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 _STORE_MEMORY_FRACTION = 0.6

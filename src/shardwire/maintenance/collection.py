@@ -30,7 +30,6 @@ from shardwire.catalog.backend import KeyRange
 from shardwire.catalog.version_index import HAS_KEYS, WIDE, Group
 from shardwire.cluster.release import OWN_RELEASE
 from shardwire.context import ControlContext
-from shardwire.cyclic_gc import defer_collections
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError, ShardwireError
 from shardwire.maintenance.key_copies import choose_key_holders
 from shardwire.maintenance.messages import (
@@ -46,8 +45,9 @@ from shardwire.maintenance.messages import (
 )
 from shardwire.maintenance.missed_commits import get_missed_commits
 from shardwire.maintenance.snapshot import CatalogSnapshot, SnapshotReader, VersionRecord
-from shardwire.model import Shard, generate_id
+from shardwire.model.metadata import Shard, generate_id
 from shardwire.rpc.endpoint import Empty
+from shardwire.system.cyclic_gc import defer_collections
 
 logger = logging.getLogger(__name__)
 

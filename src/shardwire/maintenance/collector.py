@@ -12,7 +12,7 @@ from shardwire.maintenance.messages import RESTORE_INTENT, CollectRequest, Copy,
 from shardwire.maintenance.pruning import prune_extent
 from shardwire.maintenance.references import ReferenceTracker, Selections
 from shardwire.manifest.holdings import Holdings
-from shardwire.model import Shard, generate_id, get_original_id
+from shardwire.model.metadata import Shard, generate_id, get_original_id
 from shardwire.scan.keys import get_key_object_id
 from shardwire.store import BlockStore, ObjectInfo
 

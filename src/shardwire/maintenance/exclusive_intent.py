@@ -18,7 +18,7 @@ from shardwire.errors import (
     OverloadedError,
     ShardwireError,
 )
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 
 Result = TypeVar("Result")
 

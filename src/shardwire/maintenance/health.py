@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from shardwire.cluster.placement import lacks_manifest_copies
 from shardwire.maintenance.messages import MANIFEST_BYTES
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 
 
 def get_holders(shard: Shard) -> frozenset[int]:

@@ -10,11 +10,11 @@ from weakref import WeakValueDictionary
 from shardwire.cluster.calls import get_peer_caller
 from shardwire.cluster.fan_out import FanOut
 from shardwire.cluster.jobs import JobTable
+from shardwire.concurrency.threads import create_bulk_pool
 from shardwire.context import ControlContext, WorkerContext
 from shardwire.errors import ConflictError, NodeUnreachableError
 from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS, JobResponse
 from shardwire.rpc.endpoint import Endpoint
-from shardwire.threads import create_bulk_pool
 
 Request = TypeVar("Request", bound=Hashable)
 Result = TypeVar("Result")

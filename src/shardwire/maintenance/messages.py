@@ -4,8 +4,8 @@ from typing import Generic, TypeVar
 
 from msgspec import Struct, field
 
-from shardwire.column_spec import ColumnSpecs
-from shardwire.model import Shard, generate_id
+from shardwire.model.column_spec import ColumnSpecs
+from shardwire.model.metadata import Shard, generate_id
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 
 # A job's endpoint answers within the poll interval, so a longer silence indicates a fault.

@@ -8,7 +8,7 @@ from shardwire.errors import ShardwireError
 from shardwire.expressions import Filter, compile_filter
 from shardwire.expressions.projection import list_input_indices
 from shardwire.maintenance.messages import PinnedSelection
-from shardwire.schema import cache_by_schema_size, deserialize_schema, qualify_filter
+from shardwire.model.schema import cache_by_schema_size, deserialize_schema, qualify_filter
 from shardwire.store import BlockStore, StoredObject
 
 

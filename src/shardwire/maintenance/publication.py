@@ -29,7 +29,7 @@ from shardwire.errors import DataUnavailableError, InsufficientMemoryError
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, IntentFence
 from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.messages import REBASE_SHARD, RebaseRequest
-from shardwire.model import Shard, Version
+from shardwire.model.metadata import Shard, Version
 from shardwire.rpc.endpoint import Access, Endpoint
 
 logger = logging.getLogger(__name__)

@@ -8,7 +8,7 @@ from shardwire.maintenance.messages import RebaseRequest
 from shardwire.manifest.pages import build_pages
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.manifest.table import Manifest
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 
 
 def rebase_shard(context: WorkerContext, request: RebaseRequest, lease: Lease) -> Shard:

@@ -10,13 +10,13 @@ from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
-from shardwire.cyclic_gc import defer_collections
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.messages import MANIFEST_BYTES, Copy, PinnedSelection, Reference
 from shardwire.manifest.holdings import Holdings
 from shardwire.manifest.pages import Page
-from shardwire.model import Shard, get_original_id
+from shardwire.model.metadata import Shard, get_original_id
 from shardwire.store import BlockStore
+from shardwire.system.cyclic_gc import defer_collections
 
 Selections = frozenset[PinnedSelection]
 

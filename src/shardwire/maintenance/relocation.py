@@ -34,7 +34,7 @@ from shardwire.maintenance.messages import (
     ShardRequest,
 )
 from shardwire.manifest.storage import load_manifest, save_manifest
-from shardwire.model import Extent, Shard
+from shardwire.model.metadata import Extent, Shard
 
 # Bounds the size of a request, and the work that an interrupted round loses.
 _MAX_DEFICIT_COUNT = 4096

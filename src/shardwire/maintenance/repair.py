@@ -11,7 +11,7 @@ from shardwire.maintenance.health import estimate_absent_bytes, get_holders, nee
 from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.messages import RELOCATE_SHARD, RelocateRequest
 from shardwire.maintenance.snapshot import CatalogSnapshot
-from shardwire.model import Shard, Version
+from shardwire.model.metadata import Shard, Version
 
 MAX_CONCURRENT_SHARDS = 64
 

@@ -12,7 +12,6 @@ from contextlib import asynccontextmanager, suppress
 
 from shardwire.arrays.layout import MIN_EXTENT_BYTES
 from shardwire.arrays.records import get_namespace
-from shardwire.checksum import compute_checksum
 from shardwire.cluster.calls import get_peer_caller
 from shardwire.cluster.domains import (
     Domains,
@@ -40,9 +39,10 @@ from shardwire.maintenance.messages import (
     RelocateRequest,
 )
 from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS, list_relocating_nodes
-from shardwire.model import Shard, Version
+from shardwire.model.metadata import Shard, Version
 from shardwire.rpc.endpoint import Empty
 from shardwire.store.budget import compute_headroom
+from shardwire.system.checksum import compute_checksum
 
 # The nodes within this utilization of the mean share the work, so that many links carry it.
 MAX_EXCESS_UTILIZATION = 0.03

@@ -8,13 +8,13 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 
+from shardwire.concurrency.threads import lower_thread_priority
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, ShardwireError
 from shardwire.maintenance.copying import Copier
 from shardwire.maintenance.jobs import Lease
 from shardwire.maintenance.messages import RESTORE_INTENT, Copy
 from shardwire.store import BlockStore
 from shardwire.store.segment import PAGE_BYTES
-from shardwire.threads import lower_thread_priority
 
 logger = logging.getLogger(__name__)
 

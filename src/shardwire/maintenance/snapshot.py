@@ -28,7 +28,7 @@ from shardwire.catalog.backend import KeyRange, ReadResult, build_prefix_range
 from shardwire.catalog.version_index import DEFICIENT, HAS_KEYS, WIDE, Group
 from shardwire.cluster.domains import Domains, compute_domain_digest, may_lack_domains
 from shardwire.maintenance.health import get_holders
-from shardwire.model import Version
+from shardwire.model.metadata import Version
 
 _LISTED_RANGES = [
     build_prefix_range(prefix, keys_only=prefix != PIN_PREFIX)

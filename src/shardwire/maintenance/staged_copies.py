@@ -26,7 +26,7 @@ from shardwire.maintenance.messages import (
     CopyRequest,
     ObjectIds,
 )
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from shardwire.rpc.endpoint import Empty
 
 

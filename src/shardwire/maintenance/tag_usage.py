@@ -22,7 +22,7 @@ from shardwire.maintenance.jobs import Lease, register_job, run_job
 from shardwire.maintenance.messages import JobResponse
 from shardwire.manifest.holdings import load_holdings
 from shardwire.manifest.pages import Page
-from shardwire.model import Extent, Shard, Version, get_original_id
+from shardwire.model.metadata import Extent, Shard, Version, get_original_id
 from shardwire.rpc.endpoint import Access, Caller, Endpoint
 
 _MAX_CONCURRENT_CALLS = 64

@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from shardwire.maintenance.messages import HolderGroup, Move
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 
 # Rebalancing starts at the first deviation from an even share, and ends at the second.
 START_TOLERANCE = 0.08

@@ -14,7 +14,7 @@ from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
 from shardwire.maintenance.collection import get_collection_loop
 from shardwire.maintenance.missed_commits import get_missed_commits
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.endpoint import Empty
 
 logger = logging.getLogger(__name__)

@@ -17,7 +17,7 @@ from shardwire.cluster.calls import get_control_monitor
 from shardwire.cluster.members import select_successors
 from shardwire.context import ControlContext
 from shardwire.errors import CatalogUnavailableError, ShardwireError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
 
 

@@ -10,12 +10,12 @@ import time
 from collections.abc import Sequence
 from enum import Enum, auto
 
-from shardwire.adaptive_timeout import AdaptiveTimeout
 from shardwire.cluster.members import Member, select_successors
 from shardwire.cluster.membership import describe_silent_nodes
 from shardwire.cluster.messages import PING, PROBE_NODE, NodeProbeRequest
 from shardwire.cluster.quorum import sample_members
 from shardwire.cluster.registration import RegistrationReply, RegistrationRequest
+from shardwire.concurrency.adaptive_timeout import AdaptiveTimeout
 from shardwire.context import ControlContext
 from shardwire.errors import NodeUnreachableError, OverloadedError, ShardwireError
 from shardwire.management.releases import (
@@ -25,7 +25,7 @@ from shardwire.management.releases import (
     get_own_release,
     is_version_mismatch,
 )
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.endpoint import Empty
 
 logger = logging.getLogger(__name__)

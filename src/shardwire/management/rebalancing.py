@@ -48,7 +48,7 @@ from shardwire.maintenance.snapshot import SnapshotReader
 from shardwire.management import balance
 from shardwire.management.balance import NodeCapacity
 from shardwire.management.status import collect_usage
-from shardwire.model import Shard, Version, list_holders
+from shardwire.model.metadata import Shard, Version, list_holders
 
 logger = logging.getLogger(__name__)
 

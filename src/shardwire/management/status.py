@@ -29,7 +29,7 @@ from shardwire.maintenance.losses.messages import Losses, count_rows
 from shardwire.maintenance.messages import MANIFEST_BYTES
 from shardwire.maintenance.repair import measure_under_replicated_bytes
 from shardwire.maintenance.snapshot import get_snapshot_reader, list_groups
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.endpoint import Empty
 
 _CALL_TIMEOUT_SECONDS = 10.0

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from shardwire.encoding import Block, layout
 from shardwire.encoding.tables import OFFSET, BlockTable
-from shardwire.model import Bounds
+from shardwire.model.metadata import Bounds
 
 # Records of BOUND_DTYPE. One with no flag says nothing about its column.
 BoundRecords = NDArray[np.void]

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shardwire.model import Lineage
+from shardwire.model.metadata import Lineage
 
 # Holds about 130 updates of one row, or deletes of 3,000 scattered rows.
 MAX_HISTORY_BYTES = 4096

@@ -16,15 +16,15 @@ import numpy as np
 from cachetools import LRUCache
 from numpy.typing import NDArray
 
-from shardwire.checksum import compute_checksum
 from shardwire.context import WorkerContext
 from shardwire.errors import CorruptDataError
 from shardwire.manifest.pages import ROW_COUNT, Page
 from shardwire.manifest.storage import call_manifest_holders, load_local_manifest
 from shardwire.manifest.table import Manifest
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Endpoint
+from shardwire.system.checksum import compute_checksum
 
 # Collection keeps the holdings of every current or pinned shard. These are the newer ones.
 _MAX_RECENT_SHARD_COUNT = 64

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from shardwire.encoding import BlockReducer, BlockTable, Reduction, Value, list_blocks
 from shardwire.manifest import bounds
 from shardwire.manifest.bounds import BOUND_DTYPE, SORT_KEY, BoundRecords
-from shardwire.schema import has_string_blocks
+from shardwire.model.schema import has_string_blocks
 
 STRING_BOUND_BYTES = 64
 _RECORD_COUNT = STRING_BOUND_BYTES // 8

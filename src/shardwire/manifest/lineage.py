@@ -22,8 +22,8 @@ from shardwire.manifest.history import (
     find_runs,
     list_edits,
 )
-from shardwire.model import Extent, Lineage, generate_id
-from shardwire.planning import intersect_range
+from shardwire.model.metadata import Extent, Lineage, generate_id
+from shardwire.model.planning import intersect_range
 
 MAX_RUN_COUNT = 32
 # A larger update is recorded as one run, so that it does not displace the other edits.

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardwire.manifest.bounds import BOUND_DTYPE, BoundRecords, select_column, summarize_bounds
-from shardwire.model import Bounds, Extent, Lineage
+from shardwire.model.metadata import Bounds, Extent, Lineage
 
 MAX_PAGE_EXTENT_COUNT = 256
 NO_HOLDER = -1

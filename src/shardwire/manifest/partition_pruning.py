@@ -20,8 +20,8 @@ from shardwire.expressions.conditions import (
 from shardwire.expressions.data_types import get_compute_type
 from shardwire.expressions.hashing import hash_columns
 from shardwire.expressions.literals import build_physical_array
-from shardwire.model import Version
-from shardwire.schema import deserialize_schema, get_field_id, has_string_blocks
+from shardwire.model.metadata import Version
+from shardwire.model.schema import deserialize_schema, get_field_id, has_string_blocks
 
 # More keys than this are in nearly every partition.
 _MAX_KEY_COUNT = 4096

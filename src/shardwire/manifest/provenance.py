@@ -5,8 +5,8 @@ from itertools import accumulate
 
 import msgspec
 
-from shardwire.model import Extent
-from shardwire.planning import intersect_range
+from shardwire.model.metadata import Extent
+from shardwire.model.planning import intersect_range
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):

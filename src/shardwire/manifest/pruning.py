@@ -26,8 +26,8 @@ from shardwire.manifest import bounds
 from shardwire.manifest.bounds import BoundRecords
 from shardwire.manifest.key_bounds import Prefixes
 from shardwire.manifest.table import Manifest
-from shardwire.model import Shard
-from shardwire.subset import Subset
+from shardwire.model.metadata import Shard
+from shardwire.model.subset import Subset
 
 Mask = NDArray[np.bool_]
 

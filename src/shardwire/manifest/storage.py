@@ -17,7 +17,6 @@ import numpy as np
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from shardwire.checksum import compute_checksum
 from shardwire.cluster.domains import map_domains, verify_holder_sets
 from shardwire.cluster.members import Member
 from shardwire.cluster.placement import (
@@ -36,11 +35,12 @@ from shardwire.errors import (
 )
 from shardwire.manifest.pages import Page, build_pages
 from shardwire.manifest.table import Manifest, build_manifest
-from shardwire.model import Extent, Shard, generate_id, get_original_id
+from shardwire.model.metadata import Extent, Shard, generate_id, get_original_id
 from shardwire.rpc.data_client import CallHandle
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.rpc.suspects import FIRST_TIMEOUT_SECONDS
+from shardwire.system.checksum import compute_checksum
 
 FORMAT_VERSION = 2
 

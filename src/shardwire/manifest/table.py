@@ -14,7 +14,7 @@ from shardwire.manifest.bounds import BOUND_DTYPE, BoundRecords, merge_bounds
 from shardwire.manifest.history import compute_run_key, get_run_keys
 from shardwire.manifest.key_bounds import Prefixes, select_string_bounds
 from shardwire.manifest.pages import MAX_PAGE_EXTENT_COUNT, NO_HOLDER, Page, build_pages
-from shardwire.model import Extent, Lineage, Shard
+from shardwire.model.metadata import Extent, Lineage, Shard
 
 
 class Manifest(Sequence[Extent]):

@@ -20,9 +20,9 @@ from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.collection import get_missing_bytes
 from shardwire.management.status import collect_status, fetch_worker_report
+from shardwire.model.traffic import Traffic
 from shardwire.monitoring.health import check_health
 from shardwire.rpc.endpoint import Caller
-from shardwire.traffic import Traffic
 from shardwire.transfer.records import ACTIVE_PREFIX
 
 _LATENCY_BUCKETS = (0.005, 0.025, 0.1, 0.25, 0.5, 1, 2, 10)

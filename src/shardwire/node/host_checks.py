@@ -5,7 +5,7 @@ from pathlib import Path
 
 from shardwire.config import NodeConfig
 from shardwire.errors import InvalidRequestError
-from shardwire.host_limits import get_memory_limit
+from shardwire.system.host_limits import get_memory_limit
 
 
 def check_memory_budget(config: NodeConfig) -> None:

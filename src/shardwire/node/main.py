@@ -25,7 +25,6 @@ from shardwire.node.logs import configure_logging
 from shardwire.node.reload import reload_config
 from shardwire.node.services import CONTROL_SERVICES
 from shardwire.node.supervisor import WorkerSupervisor
-from shardwire.private_files import ensure_private_directory
 from shardwire.rpc.async_client import AsyncClient
 from shardwire.rpc.control_server import ControlServer
 from shardwire.rpc.node_credentials import NodeCredentials
@@ -34,6 +33,7 @@ from shardwire.security.authorizer import Authorizer
 from shardwire.security.registry import PrincipalRegistry
 from shardwire.security.replication import PrincipalReplicator
 from shardwire.security.signer import Signer
+from shardwire.system.private_files import ensure_private_directory
 
 logger = logging.getLogger(__name__)
 

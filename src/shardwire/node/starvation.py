@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
-from shardwire.processes import list_thread_states, read_cpu_seconds
+from shardwire.system.processes import list_thread_states, read_cpu_seconds
 
 # A worker is starved from this many starved samples in the window, until the window has none.
 _MIN_SAMPLE_COUNT = 4

@@ -22,12 +22,12 @@ from shardwire.node.starvation import (
     read_cpu_sample,
     read_delay_sample,
 )
-from shardwire.processes import is_runnable
 from shardwire.rpc.async_client import AsyncClient
 from shardwire.rpc.credential_files import CertificateFiles, read_certificate_files
 from shardwire.rpc.endpoint import Empty
 from shardwire.rpc.protocol import ErrorMessage, decode_json
 from shardwire.security.signer import load_signer
+from shardwire.system.processes import is_runnable
 
 logger = logging.getLogger(__name__)
 

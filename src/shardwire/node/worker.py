@@ -20,6 +20,7 @@ from shardwire.bulk.fork_server import ForkServer
 from shardwire.bulk.pool import BulkPool
 from shardwire.cluster.directory import Directory, check_admission
 from shardwire.cluster.messages import PING_WORKER
+from shardwire.concurrency.working_memory import limit_arenas, release_free_memory
 from shardwire.config import NodeConfig
 from shardwire.context import WorkerContext
 from shardwire.encoding import warm_up
@@ -27,8 +28,6 @@ from shardwire.errors import ShardwireError
 from shardwire.expressions.time_zones import rule_checks
 from shardwire.node.logs import configure_logging
 from shardwire.node.services import WORKER_SERVICES
-from shardwire.private_files import ensure_private_directory
-from shardwire.processes import exit_with_parent
 from shardwire.rpc.credential_files import CertificateFiles
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.data_listener import DataListener
@@ -40,7 +39,8 @@ from shardwire.security.signer import Signer
 from shardwire.security.worker_authorizer import WorkerAuthorizer
 from shardwire.store import BlockStore
 from shardwire.store.budget import compute_headroom
-from shardwire.working_memory import limit_arenas, release_free_memory
+from shardwire.system.private_files import ensure_private_directory
+from shardwire.system.processes import exit_with_parent
 
 # The worker's only message to its control process is this line, or a line with an ErrorMessage.
 READY_LINE = b"ready\n"

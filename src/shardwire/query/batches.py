@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike
 
+from shardwire.concurrency.working_memory import reserve_working_memory
 from shardwire.encoding import (
     SIZE,
     BlockTable,
@@ -17,7 +18,6 @@ from shardwire.encoding import (
 from shardwire.expressions.copies import count_fitting_rows, split_rows
 from shardwire.expressions.filters import list_selected_rows
 from shardwire.expressions.rows import BlockRows
-from shardwire.working_memory import reserve_working_memory
 
 
 @dataclass(frozen=True)

@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 from shardwire.encoding import copy_verified_blocks
 from shardwire.encoding.grouping import HIGH_SUM, MAX, MIN, NULLS, SUM, KeyDomain, aggregate_groups
 from shardwire.encoding.jit import Words
+from shardwire.model.schema import has_string_blocks
 from shardwire.query.aggregation import StateColumn
 from shardwire.query.batches import RowBatch
-from shardwire.schema import has_string_blocks
 
 _ACCUMULATORS: dict[str | None, int] = {"sum": SUM, "min": MIN, "max": MAX}
 

@@ -30,11 +30,11 @@ from shardwire.expressions.rows import GetBlock
 from shardwire.manifest.bounds import remap_bounds
 from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows, load_live_rows
 from shardwire.manifest.lineage import get_ancestry, get_lineage
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
+from shardwire.model.schema import deserialize_schema
 from shardwire.query import messages
 from shardwire.query.extent_plan import Derivation, ExtentPlan, RewrittenBlocks, Steps
 from shardwire.scan.messages import ExtentBatch
-from shardwire.schema import deserialize_schema
 from shardwire.store import BlockStore
 
 

@@ -19,7 +19,8 @@ from shardwire.errors import (
     StatementTimeoutError,
 )
 from shardwire.limits import MAX_COLUMN_COUNT, MAX_FILTER_LENGTH, MAX_QUERY_LENGTH, check_limit
-from shardwire.model import Version
+from shardwire.model.metadata import Version
+from shardwire.model.statement_time import bind_time, split_time
 from shardwire.query import messages
 from shardwire.query.authorization import authorize_query
 from shardwire.query.dispatch import scan_version
@@ -29,7 +30,6 @@ from shardwire.rpc.backlog import STALE_SECONDS
 from shardwire.rpc.command_queue import get_statement_shape
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Caller
-from shardwire.statement_time import bind_time, split_time
 
 # A shorter wait for admission does not explain a timeout.
 _MIN_WAIT_FRACTION = 0.05

@@ -13,7 +13,7 @@ from shardwire.errors import (
     NodeUnreachableError,
     StatementTimeoutError,
 )
-from shardwire.model import Version
+from shardwire.model.metadata import Version
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 
 # The worker enforces the time limit. This margin lets its error arrive first.

@@ -10,7 +10,7 @@ from shardwire.encoding import Block, Indices
 from shardwire.expressions import Filter
 from shardwire.expressions.rows import GetBlock
 from shardwire.manifest.lineage import NEW_ORIGIN, Ancestry
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
 
 # The plan and the matching rows for each of MutationJob.steps.
 Steps = Sequence[tuple["ExtentPlan", Indices | None]]

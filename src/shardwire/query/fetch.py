@@ -2,10 +2,10 @@
 
 import pyarrow as pa
 
-from shardwire.checksum import compute_checksum
 from shardwire.errors import CorruptDataError
 from shardwire.query.messages import FETCH_RESULT, FetchResultRequest, ResultReference
 from shardwire.rpc.data_client import DataClient
+from shardwire.system.checksum import compute_checksum
 
 _INACTIVITY_TIMEOUT_SECONDS = 5.0
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)

@@ -5,6 +5,7 @@ from functools import partial
 from shardwire.context import WorkerContext
 from shardwire.encoding import gather_blocks
 from shardwire.manifest.storage import load_manifest
+from shardwire.model.schema import deserialize_schema
 from shardwire.query.extent_plan import ExtentPlan
 from shardwire.query.keyed_plan import UpsertPlan, restrict_to_keys
 from shardwire.query.messages import MutationJob
@@ -13,7 +14,6 @@ from shardwire.scan.extent_loading import load_extent_blocks
 from shardwire.scan.key_filters import ReserveBytes
 from shardwire.scan.key_format import estimate_compilation_bytes
 from shardwire.scan.keys import key_filters
-from shardwire.schema import deserialize_schema
 
 
 def load_plan(context: WorkerContext, job: MutationJob) -> ExtentPlan:

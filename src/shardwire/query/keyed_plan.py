@@ -31,12 +31,12 @@ from shardwire.expressions.subsets import build_key_test, resolve_key_columns
 from shardwire.limits import MAX_KEY_COLUMN_COUNT, check_limit
 from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows
 from shardwire.manifest.lineage import record_update
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
+from shardwire.model.schema import get_field_id
 from shardwire.query.column_plan import widen_block
 from shardwire.query.extent_plan import ExtentPlan, RewrittenBlocks, Steps
 from shardwire.query.patching import decode_values, replace_values
 from shardwire.scan.key_format import build_plain_schema
-from shardwire.schema import get_field_id
 
 
 def restrict_to_keys(

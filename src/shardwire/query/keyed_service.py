@@ -15,12 +15,12 @@ from shardwire.context import ControlContext
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions.subsets import resolve_key_columns
 from shardwire.limits import MAX_KEY_COLUMN_COUNT, check_limit
-from shardwire.model import Shard, Version
+from shardwire.model.metadata import Shard, Version
+from shardwire.model.schema import deserialize_schema, serialize_schema, validate_schema
 from shardwire.query import messages
 from shardwire.query.keyed_plan import resolve_upsert_keys
 from shardwire.rpc.endpoint import Caller
 from shardwire.scan.key_format import check_key_limits
-from shardwire.schema import deserialize_schema, serialize_schema, validate_schema
 
 
 async def open_rows(

@@ -17,7 +17,7 @@ from shardwire.arrays.messages import (
     WriteTicket,
 )
 from shardwire.limits import MAX_COLUMN_COUNT
-from shardwire.model import Extent, NodeAddress, Shard, Version
+from shardwire.model.metadata import Extent, NodeAddress, Shard, Version
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import BatchReport, ExtentBatch
 from shardwire.transfer.messages import SortBy

@@ -13,11 +13,11 @@ from functools import cache
 from shardwire.arrays.commit_queue import Change, CommitConflictError, get_commit_queue
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
-from shardwire.model import Version
+from shardwire.model.metadata import Version
+from shardwire.model.statement_time import split_time
 from shardwire.query.extent_plan import ExtentPlan
 from shardwire.query.messages import MutateRequest, Mutation
 from shardwire.query.mutation_scan import scan_for_change
-from shardwire.statement_time import split_time
 
 # A batch is scanned inside the commit queue, so these bound the delay of the array's other writers.
 _MAX_ARRAY_BYTES = 4 << 20

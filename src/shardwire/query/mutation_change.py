@@ -12,7 +12,7 @@ from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
 from shardwire.expressions import Filter
 from shardwire.manifest.pruning import list_excluded_shards
-from shardwire.model import Version
+from shardwire.model.metadata import Version
 from shardwire.query import messages
 from shardwire.query.mutation_batch import (
     BatchBuilder,

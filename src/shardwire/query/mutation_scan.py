@@ -14,12 +14,12 @@ from shardwire.arrays.mutations import build_node_ticket
 from shardwire.cluster.calls import get_peer_caller
 from shardwire.context import ControlContext
 from shardwire.limits import MAX_QUERY_LENGTH
-from shardwire.model import Ordering, Shard, Version
+from shardwire.model.metadata import Ordering, Shard, Version
+from shardwire.model.schema import serialize_schema
 from shardwire.query import messages
 from shardwire.query.dispatch import run_parser, scan_version
 from shardwire.query.extent_plan import ExtentPlan
 from shardwire.query.rewrite import compile_mutation
-from shardwire.schema import serialize_schema
 
 # Copies that were sealed this recently need no check: a commit itself can take as long.
 _MAX_UNCHECKED_AGE_SECONDS = 1.0

@@ -23,6 +23,8 @@ from cachetools import TTLCache
 from shardwire.arrays.messages import ShardProof, StagedShard, WriteTicket
 from shardwire.arrays.placement import get_scatter_offset
 from shardwire.cluster.tasks import run_all
+from shardwire.concurrency.threads import create_bulk_pool
+from shardwire.concurrency.working_memory import Reservation, WorkingMemory
 from shardwire.context import WorkerContext
 from shardwire.encoding import NO_ROWS, Selections
 from shardwire.encoding import Indices as RowIndices
@@ -32,7 +34,7 @@ from shardwire.expressions.filters import list_selected_rows
 from shardwire.manifest.pruning import select_extents
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.manifest.table import Manifest
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
 from shardwire.query import messages
 from shardwire.query.column_plan import LayoutPlan
 from shardwire.query.extent_plan import ExtentPlan, RewrittenBlocks
@@ -51,8 +53,6 @@ from shardwire.scan.leases import LeasedBlocks, lease_blocks
 from shardwire.scan.messages import ExtentBatch
 from shardwire.scan.scheduler import LOCAL_TENANT, Job
 from shardwire.scan.selection import select_rows
-from shardwire.threads import create_bulk_pool
-from shardwire.working_memory import Reservation, WorkingMemory
 
 Result = TypeVar("Result")
 # By extent ID: the rewrite and the time at which it started, or None if no row matches.

@@ -20,7 +20,7 @@ from shardwire.errors import DataUnavailableError, NodeUnreachableError
 from shardwire.manifest.holdings import load_holdings
 from shardwire.manifest.pages import NO_HOLDER, Page
 from shardwire.manifest.table import Manifest
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.query.messages import NodeShare, QueryShardResponse, ShardAssignment, ShardReference
 from shardwire.query.scatter import Scatter
 from shardwire.scan.dispatcher import Indices

@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 import pyarrow as pa
 
+from shardwire.concurrency.working_memory import reserve_working_memory
 from shardwire.encoding import (
     Block,
     Indices,
@@ -21,8 +22,7 @@ from shardwire.encoding import (
 from shardwire.encoding.arrow import decode_blocks, has_dictionary
 from shardwire.encoding.layout import FLAGS, KIND, STRING, read_header
 from shardwire.encoding.permutation import Permutation, permute_rows
-from shardwire.schema import has_string_blocks
-from shardwire.working_memory import reserve_working_memory
+from shardwire.model.schema import has_string_blocks
 
 # New strings keep the prefixes that were chosen for them alone. A block is encoded again if they
 # are this share of its rows, and whenever its size passes a power of this factor.

@@ -24,7 +24,8 @@ from shardwire.expressions.expression import check_value_bytes, report_evaluatio
 from shardwire.expressions.masks import find_true_rows, pack_mask
 from shardwire.expressions.parsing import quote_sql
 from shardwire.expressions.rows import Rows
-from shardwire.leaves import map_leaf_types
+from shardwire.model.leaves import map_leaf_types
+from shardwire.model.schema import deserialize_schema, is_nested_type
 from shardwire.query.aggregation import (
     MERGE_FUNCTIONS,
     Aggregation,
@@ -36,7 +37,6 @@ from shardwire.query.groups import Groups
 from shardwire.query.statement import Statement, parse_select, resolve_statement
 from shardwire.query.totals import Totals
 from shardwire.scan.engine import uses_arrow
-from shardwire.schema import deserialize_schema, is_nested_type
 
 _ROW_INDEX = "row_index"
 

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays.layout import MAX_SHARDS_PER_NODE
 from shardwire.cluster.tasks import discard_task, run_all
+from shardwire.concurrency.working_memory import reserve_working_memory
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, OverloadedError
 from shardwire.expressions.expression import limit_value_bytes, report_evaluation_errors
@@ -37,7 +38,6 @@ from shardwire.scan.engine import Scan, ShardScan, get_engine
 from shardwire.scan.leases import LeasedBlocks, lease_blocks
 from shardwire.scan.messages import BatchReport, ExtentBatch
 from shardwire.scan.scheduler import LOCAL_TENANT
-from shardwire.working_memory import reserve_working_memory
 
 Result = TypeVar("Result")
 _AcceptResponse = Callable[[messages.QueryShardResponse], Awaitable[None]]

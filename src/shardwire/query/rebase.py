@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from shardwire.expressions import Filter
 from shardwire.manifest.pruning import list_excluded_shards
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 
 
 def rebase_shards(

@@ -14,8 +14,8 @@ from shardwire.arrays.messages import ExtentProof, WriteTicket
 from shardwire.arrays.placement import is_writable
 from shardwire.arrays.received_blocks import split_payload, verify_checksums
 from shardwire.arrays.upload import Uploader
-from shardwire.checksum import compute_checksum
 from shardwire.cluster.domains import has_distinct_domains, map_domains
+from shardwire.concurrency.working_memory import reserve_working_memory
 from shardwire.context import WorkerContext
 from shardwire.encoding import (
     LOGICAL_BYTES,
@@ -33,7 +33,8 @@ from shardwire.errors import DataUnavailableError
 from shardwire.expressions.rows import GetBlock
 from shardwire.manifest.bounds import measure_block_bounds, update_bounds
 from shardwire.manifest.lineage import NEW_ORIGIN, Ancestry, assign_ancestry, slice_ancestry
-from shardwire.model import Extent, generate_id
+from shardwire.model.metadata import Extent, generate_id
+from shardwire.model.schema import serialize_schema
 from shardwire.query.extent_plan import Derivation, RewrittenBlocks
 from shardwire.query.messages import (
     DERIVE_EXTENT,
@@ -42,8 +43,7 @@ from shardwire.query.messages import (
     DeriveExtentsResponse,
 )
 from shardwire.rpc.data_server import DataCall
-from shardwire.schema import serialize_schema
-from shardwire.working_memory import reserve_working_memory
+from shardwire.system.checksum import compute_checksum
 
 _DERIVE_TIMEOUT_SECONDS = 0.5
 # Giving up on a holder costs a copy of every extent that it has, and the memory for that.

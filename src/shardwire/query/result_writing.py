@@ -15,12 +15,12 @@ from shardwire.arrays.worker import create_uploader, save_staged_shard, verify_t
 from shardwire.context import WorkerContext
 from shardwire.encoding import SIZE, BlockTable, build_table, encode_batch, list_blocks
 from shardwire.manifest.key_bounds import measure_key_bounds
+from shardwire.model.schema import deserialize_schema
 from shardwire.query import messages
 from shardwire.query.fetch import read_table
 from shardwire.query.results import ResultStore
 from shardwire.reordering import RowOrder, choose_buckets, sort_rows, split_rows
 from shardwire.rpc.data_server import DataCall
-from shardwire.schema import deserialize_schema
 from shardwire.transfer.shuffle.arguments import (
     check_order_arguments,
     choose_partition_count,

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 
 import pyarrow as pa
 
-from shardwire.checksum import compute_checksum
 from shardwire.config import NodeConfig
 from shardwire.errors import (
     DataUnavailableError,
@@ -15,11 +14,12 @@ from shardwire.errors import (
     PermissionDeniedError,
 )
 from shardwire.expressions.expression import limit_value_bytes
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
+from shardwire.model.schema import serialize_schema
 from shardwire.query.messages import ResultReference
 from shardwire.query.plan import QueryPlan
 from shardwire.rpc.endpoint import Caller
-from shardwire.schema import serialize_schema
+from shardwire.system.checksum import compute_checksum
 
 _MIN_QUERY_BYTES = 16 << 20
 _MAX_QUERY_BYTES = 1 << 30

@@ -34,13 +34,13 @@ from shardwire.manifest.deletions import (
     list_live_rows,
 )
 from shardwire.manifest.lineage import record_delete, record_update
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
+from shardwire.model.schema import deserialize_schema, get_field_id, is_nested_type, is_string_type
 from shardwire.query.column_plan import compile_column_change
 from shardwire.query.extent_plan import ExtentPlan, RewrittenBlocks, Steps
 from shardwire.query.keyed_plan import UpsertPlan
 from shardwire.query.messages import Mutation
 from shardwire.query.patching import splice_rows
-from shardwire.schema import deserialize_schema, get_field_id, is_nested_type, is_string_type
 
 
 class MutationPlan(ExtentPlan):

@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
+from shardwire.model.schema import validate_schema
 from shardwire.query.statement import get_source_text, parse_select, resolve_statement
-from shardwire.schema import validate_schema
 
 
 class RowQuery(NamedTuple):

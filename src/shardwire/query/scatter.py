@@ -17,7 +17,7 @@ from shardwire.errors import (
 from shardwire.expressions import Filter
 from shardwire.manifest.partition_pruning import list_excluded_partitions
 from shardwire.manifest.pruning import list_excluded_shards
-from shardwire.model import Version, generate_id
+from shardwire.model.metadata import Version, generate_id
 from shardwire.query.messages import CANCEL_SCAN, CancelScanRequest, ShardAssignment
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 

@@ -7,7 +7,6 @@ from typing import cast
 import pyarrow as pa
 from sqlglot import exp
 
-from shardwire.column_spec import quote_name
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions.columns import ColumnResolver
 from shardwire.expressions.grammar import SPAN_KEY
@@ -18,6 +17,7 @@ from shardwire.expressions.parsing import (
     quote_sql,
 )
 from shardwire.limits import MAX_COLUMN_COUNT, MAX_QUERY_LENGTH, check_limit
+from shardwire.model.column_spec import quote_name
 from shardwire.query.grammar import SelectParser
 
 _TEXT_KEY = "text"

@@ -19,7 +19,7 @@ from shardwire.expressions.hashing import hash_columns
 from shardwire.limits import MAX_MESSAGE_BYTES
 from shardwire.reordering.keys import Column, build_keys, normalize_array, sort_keys
 from shardwire.reordering.order import RowOrder
-from shardwire.zstd import compress_frame, decompress_frame
+from shardwire.system.zstd import compress_frame, decompress_frame
 
 # Boundaries are stored in the catalog. Their strings have the first of these lengths that fits.
 _STRING_LIMITS = (1 << 16, 1 << 12, 256, 32, 0)

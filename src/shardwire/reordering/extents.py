@@ -16,10 +16,10 @@ from shardwire.encoding.layout import NULL_COUNT, ROW_COUNT, TEXT_BYTES, VALUE_B
 from shardwire.encoding.measure import MAX_MERGED_ROWS
 from shardwire.encoding.permutation import Allocator, Permutation, permute_rows, read_headers
 from shardwire.encoding.sort_keys import assign_bucket_positions, count_bucket_rows, read_integers
+from shardwire.model.schema import has_string_blocks
 from shardwire.reordering import keys
 from shardwire.reordering.buckets import Buckets, assign_buckets
 from shardwire.reordering.order import RowOrder, SortKey
-from shardwire.schema import has_string_blocks
 
 MAX_EXTENT_LOGICAL_BYTES = 64 << 20
 _DICTIONARY_TYPE = pa.dictionary(pa.int32(), pa.large_binary())

@@ -15,7 +15,7 @@ from shardwire.encoding.bits import PADDING_BYTES
 from shardwire.encoding.jit import Bytes, Indices, Words
 from shardwire.expressions.data_types import view_physical_values
 from shardwire.limits import check_limit
-from shardwire.schema import has_string_blocks
+from shardwire.model.schema import has_string_blocks
 
 # A column's chunks. Those of strings are large_binary, or dictionaries of it without null entries.
 Column = Sequence[pa.Array]

@@ -17,7 +17,7 @@ from shardwire.encoding.layout import MAX_LIMB_COUNT
 from shardwire.encoding.measure import MAX_MERGED_ROWS
 from shardwire.limits import MAX_MESSAGE_BYTES
 from shardwire.reordering.extents import MAX_EXTENT_LOGICAL_BYTES
-from shardwire.zstd import compress_frame, decompress_frame
+from shardwire.system.zstd import compress_frame, decompress_frame
 
 # A header, and the headers and padding of the streams.
 _NUMBER_BLOCK_BYTES, _LIMB_BYTES, _STRING_BLOCK_BYTES = 210, 72, 500

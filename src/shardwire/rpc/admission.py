@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from shardwire import limits
+from shardwire.concurrency.locks import create_short_lock
 from shardwire.errors import InsufficientMemoryError, OverloadedError
-from shardwire.locks import create_short_lock
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.protocol import describe_caller
 from shardwire.rpc.sockets import abort_socket

@@ -8,7 +8,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from http import HTTPStatus
 
 from shardwire.errors import NodeUnreachableError, PermissionDeniedError, VersionMismatchError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc import frames, http, protocol
 from shardwire.rpc.credentials import create_tls_context, get_server_name
 from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response

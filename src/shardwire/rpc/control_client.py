@@ -23,7 +23,7 @@ from shardwire.errors import (
     VersionMismatchError,
 )
 from shardwire.limits import MAX_LATE_COMMANDS_PER_PROCESS, MAX_REQUEST_BYTES, check_limit
-from shardwire.model import NodeAddress, generate_id
+from shardwire.model.metadata import NodeAddress, generate_id
 from shardwire.rpc import protocol
 from shardwire.rpc.backlog import STALE_SECONDS
 from shardwire.rpc.control_connection import ControlConnection

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from http import HTTPStatus
 
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.credentials import Credentials, get_server_name
 from shardwire.rpc.http import HEAD_END, encode_request, parse_head
 from shardwire.rpc.protocol import QUEUED_RESPONSE

@@ -13,14 +13,14 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from queue import Empty, SimpleQueue
 
+from shardwire.concurrency.threads import start_thread
 from shardwire.errors import OverloadedError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.backlog import Backlog
 from shardwire.rpc.control_connection import ControlConnection
 from shardwire.rpc.credentials import Credentials
 from shardwire.rpc.pool import ConnectionPool
 from shardwire.rpc.stream_pool import CONNECT_TIMEOUT_SECONDS
-from shardwire.threads import start_thread
 
 # The pause after a handshake is this multiple of its excess over the fastest one.
 _PAUSE_FACTOR = 8

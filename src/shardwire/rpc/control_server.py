@@ -16,13 +16,13 @@ import msgspec
 from aiohttp import web
 
 from shardwire import errors
+from shardwire.concurrency.futures import ignore_exception
 from shardwire.errors import (
     InvalidRequestError,
     NodeUnreachableError,
     OverloadedError,
     PermissionDeniedError,
 )
-from shardwire.futures import ignore_exception
 from shardwire.limits import (
     MAX_BUFFERED_REQUEST_BYTES_PER_USER,
     MAX_REQUEST_BYTES,

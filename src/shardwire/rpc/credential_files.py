@@ -6,8 +6,8 @@ from msgspec import Struct
 
 from shardwire.config import NodeConfig
 from shardwire.errors import InvalidRequestError
-from shardwire.processes import create_memory_file
 from shardwire.rpc.credentials import read_credential
+from shardwire.system.processes import create_memory_file
 
 
 class CertificateFiles(Struct, frozen=True):

@@ -9,9 +9,9 @@ from contextlib import contextmanager
 from functools import partial
 from typing import Generic
 
-from shardwire.adaptive_timeout import AdaptiveTimeout
+from shardwire.concurrency.adaptive_timeout import AdaptiveTimeout
 from shardwire.errors import NodeUnreachableError, VersionMismatchError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.buffers import Buffer
 from shardwire.rpc.connection import Connection
 from shardwire.rpc.credentials import Credentials, get_server_name

@@ -15,7 +15,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
-from shardwire.locks import create_short_lock
+from shardwire.concurrency.locks import create_short_lock
 from shardwire.rpc.admission import ACCEPT_RETRY_SECONDS, ConnectionTable
 from shardwire.rpc.connection import Connection
 from shardwire.rpc.endpoint import Caller

@@ -14,7 +14,7 @@ from collections.abc import Callable, Hashable
 from functools import partial
 from typing import Generic, TypeVar
 
-from shardwire.threads import start_thread
+from shardwire.concurrency.threads import start_thread
 
 Pooled = TypeVar("Pooled")
 

@@ -16,7 +16,7 @@ from shardwire.errors import (
     ShardwireError,
     VersionMismatchError,
 )
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
 from shardwire.rpc.pool import RETAINED_IDLE_TIMEOUT_SECONDS
 

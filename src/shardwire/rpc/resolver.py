@@ -8,7 +8,7 @@ import asyncio
 import threading
 from concurrent.futures import Future
 
-from shardwire.futures import await_shielded
+from shardwire.concurrency.futures import await_shielded
 from shardwire.rpc.hosts import is_ip_address, resolve_host
 
 _lookups: dict[tuple[asyncio.AbstractEventLoop, str], asyncio.Future[str]] = {}

@@ -13,7 +13,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
-from shardwire.futures import FairQueue, await_shielded, ignore_exception
+from shardwire.concurrency.futures import FairQueue, await_shielded, ignore_exception
 from shardwire.rpc.pool import EXPIRY_INTERVAL_SECONDS, IdleConnections
 
 Target = TypeVar("Target", bound=Hashable)

@@ -24,7 +24,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec import msgpack
 
-from shardwire.checksum import compute_checksum
+from shardwire.concurrency.threads import start_thread
 from shardwire.errors import NodeUnreachableError
 from shardwire.limits import MAX_MESSAGE_BYTES
 from shardwire.rpc.blocking import transfer_all
@@ -32,7 +32,7 @@ from shardwire.rpc.buffers import Buffer, merge_buffers
 from shardwire.rpc.payload import TAG_BYTES, PayloadReader, build_nonce, send_payload
 from shardwire.rpc.protocol import decode_msgpack
 from shardwire.rpc.sockets import abort_socket, has_unsent_bytes
-from shardwire.threads import start_thread
+from shardwire.system.checksum import compute_checksum
 
 Message = TypeVar("Message")
 

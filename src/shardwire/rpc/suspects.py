@@ -3,7 +3,7 @@
 import time
 from collections.abc import Collection, Iterable
 
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 
 # A blocking call cannot probe its node as cluster/silence.py does. Where it has an alternative, its
 # first attempt has this inactivity timeout, after which the node is a suspect.

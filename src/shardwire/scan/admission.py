@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
+from shardwire.concurrency.locks import create_short_lock
 from shardwire.errors import OverloadedError
-from shardwire.locks import create_short_lock
 from shardwire.rpc.sockets import abort_socket, is_waiting_for_receiver
 from shardwire.rpc.streams import MAX_SILENCE_SECONDS
 

@@ -16,9 +16,9 @@ from contextlib import suppress
 import numpy as np
 
 from shardwire.bulk.shared_memory import create_shared_memory
-from shardwire.checksum import compute_checksum
 from shardwire.encoding import Selections
 from shardwire.encoding.jit import Words
+from shardwire.system.checksum import compute_checksum
 
 # An extent's words, or ALL_ROWS or NO_ROWS.
 Bitmap = Words | int

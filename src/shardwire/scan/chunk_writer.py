@@ -29,6 +29,7 @@ from shardwire.encoding.jit import Bytes, Words2D
 from shardwire.encoding.tables import ALL_ROWS, OFFSET, SIZE, BlockTable, Selections, verify_blocks
 from shardwire.errors import CorruptDataError, InvalidRequestError, ShardwireError
 from shardwire.limits import check_limit
+from shardwire.model.schema import deserialize_schema, get_fixed_size
 from shardwire.rpc.buffers import borrow_buffer
 from shardwire.rpc.protocol import describe_error
 from shardwire.rpc.sockets import has_link_backlog
@@ -50,7 +51,6 @@ from shardwire.scan.effort import adjust_effort, start_chunk_effort
 from shardwire.scan.leases import ExtentLease
 from shardwire.scan.spans import describe_spans
 from shardwire.scan.tickets import read_tags
-from shardwire.schema import deserialize_schema, get_fixed_size
 from shardwire.store.objects import list_block_runs
 from shardwire.store.segment import PAGE_BYTES
 

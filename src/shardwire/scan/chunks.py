@@ -20,10 +20,10 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from shardwire.checksum import compute_checksum
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.rpc.protocol import ErrorMessage
 from shardwire.scan.messages import RowRange
+from shardwire.system.checksum import compute_checksum
 
 # A client imports this module without the kernels.
 if TYPE_CHECKING:

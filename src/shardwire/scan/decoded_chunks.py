@@ -12,14 +12,14 @@ import pyarrow as pa
 import xxhash
 
 from shardwire.errors import CorruptDataError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
+from shardwire.model.schema import serialize_schema
 from shardwire.rpc.buffers import Buffer
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.streams import StreamReader, StreamWriter
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.chunks import FETCH_CHUNK, ChunkHeader, ChunkRequest, PartHeader
 from shardwire.scan.pieces import count_rows
-from shardwire.schema import serialize_schema
 
 # A sender declines a chunk with more Arrow bytes.
 MAX_DECODED_BYTES = 32 << 20

@@ -18,6 +18,7 @@ from cachetools import LRUCache
 from shardwire.bulk.pool import RunFunction
 from shardwire.cluster.calls import PeerCaller
 from shardwire.cluster.tasks import run_all
+from shardwire.concurrency.threads import get_thread_cpu_seconds
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, OverloadedError
 from shardwire.expressions import Filter
@@ -32,7 +33,6 @@ from shardwire.scan.dispatcher import (
 )
 from shardwire.scan.messages import BatchReport, ExtentBatch
 from shardwire.scan.scheduler import Job
-from shardwire.threads import get_thread_cpu_seconds
 
 Result = TypeVar("Result")
 

@@ -6,7 +6,7 @@ from shardwire.context import WorkerContext
 from shardwire.encoding import Block, BlockTable, list_blocks
 from shardwire.errors import DataUnavailableError, NodeUnreachableError
 from shardwire.manifest.storage import is_responsive
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
 from shardwire.scan.chunks import ObjectRequest
 from shardwire.scan.holders import try_holders
 from shardwire.scan.receiving import fetch_chunks

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 
 from shardwire.errors import DataUnavailableError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.data_client import DataClient
 from shardwire.scan.holders import try_holders
 from shardwire.scan.messages import (

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from shardwire.locks import create_short_lock
+from shardwire.concurrency.locks import create_short_lock
 from shardwire.scan.link import Link, compute_max_streams
 
 _TICK_SECONDS = 0.05

@@ -17,8 +17,13 @@ from shardwire.encoding.jit import Bytes
 from shardwire.errors import CorruptDataError
 from shardwire.expressions.data_types import get_compute_type
 from shardwire.limits import MAX_KEY_BYTES, MAX_KEY_COUNT, check_limit
-from shardwire.schema import deserialize_schema, is_string_type, serialize_schema, validate_schema
-from shardwire.subset import KeySet
+from shardwire.model.schema import (
+    deserialize_schema,
+    is_string_type,
+    serialize_schema,
+    validate_schema,
+)
+from shardwire.model.subset import KeySet
 
 # A compiled filter has a word for each value, and about one more for each key.
 _WORD_BYTES = 8

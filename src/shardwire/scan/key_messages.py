@@ -10,9 +10,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
+from shardwire.model.subset import Digest, KeySet
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
-from shardwire.subset import Digest, KeySet
 
 
 class StageKeysRequest(Struct, frozen=True, kw_only=True):

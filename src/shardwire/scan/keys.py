@@ -30,6 +30,7 @@ from shardwire.errors import (
 )
 from shardwire.expressions.subsets import compile_subset
 from shardwire.limits import MAX_KEY_BYTES, check_limit
+from shardwire.model.schema import deserialize_schema
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.rpc.protocol import HEARTBEAT_INTERVAL_SECONDS
@@ -47,7 +48,6 @@ from shardwire.scan.key_messages import (
 from shardwire.scan.key_upload import KEY_TIMEOUT_SECONDS, send_keys
 from shardwire.scan.messages import ScanTicket
 from shardwire.scan.shared_filter import SharedFilter
-from shardwire.schema import deserialize_schema
 
 # It is never opened, because pins protect the objects.
 _KEYS_INTENT = "keys"

@@ -13,8 +13,8 @@ import threading
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from shardwire.concurrency.locks import create_short_lock
 from shardwire.encoding import MAX_EFFORT
-from shardwire.locks import create_short_lock
 from shardwire.scan.chunks import MIN_TIMED_BYTES, ChunkOptions, Compression
 from shardwire.scan.effort import choose_effort
 

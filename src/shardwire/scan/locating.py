@@ -30,6 +30,7 @@ from shardwire.manifest.history import encode_runs, find_runs
 from shardwire.manifest.provenance import Span
 from shardwire.manifest.table import Manifest
 from shardwire.manifest.tracing import trace_spans
+from shardwire.model.schema import deserialize_schema, get_field_id
 from shardwire.scan.count import ShardCounter
 from shardwire.scan.dispatcher import BatchResult, Indices
 from shardwire.scan.engine import ScanEngine, ShardScan, uses_arrow
@@ -48,7 +49,6 @@ from shardwire.scan.locating_messages import (
 from shardwire.scan.messages import ExtentBatch
 from shardwire.scan.selection import Selection
 from shardwire.scan.span_changes import SpanDifference, compare_span
-from shardwire.schema import deserialize_schema, get_field_id
 
 # A span with a larger share of new rows moves as a whole, in the pull's streams.
 _MAX_INSERTED_SHARE = 1 / 8

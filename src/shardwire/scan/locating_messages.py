@@ -6,11 +6,11 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
-from shardwire.checksum import compute_checksum
 from shardwire.errors import CorruptDataError
 from shardwire.manifest.provenance import Span
 from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.scan.messages import BatchReport, ExtentBatch, SignedShard
+from shardwire.system.checksum import compute_checksum
 
 # The product of the first two fits in a message.
 MAX_LOCATED_SPAN_COUNT = 512

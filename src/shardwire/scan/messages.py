@@ -6,9 +6,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from shardwire.model import Lineage, Shard
+from shardwire.model.metadata import Lineage, Shard
+from shardwire.model.subset import Subset
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
-from shardwire.subset import Subset
 
 MIN_RUN_COUNT, MAX_RUN_COUNT = 64, 4096
 MAX_COUNT_BATCH_SIZE = 64

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from itertools import accumulate
 
-from shardwire.planning import intersect_range
+from shardwire.model.planning import intersect_range
 from shardwire.scan.messages import Piece, RowRange, Size
 
 

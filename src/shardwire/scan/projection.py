@@ -13,6 +13,7 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
+from shardwire.concurrency.working_memory import reserve_working_memory
 from shardwire.encoding import (
     FIXED_BYTES,
     LOGICAL_BYTES,
@@ -46,9 +47,8 @@ from shardwire.expressions.parsing import truncate_text
 from shardwire.expressions.projection import ComputedColumn, compile_column
 from shardwire.expressions.rows import BlockRows, Rows
 from shardwire.limits import MAX_COMPUTED_BYTES, check_limit
-from shardwire.schema import deserialize_schema, is_string_type
-from shardwire.statement_time import split_time
-from shardwire.working_memory import reserve_working_memory
+from shardwire.model.schema import deserialize_schema, is_string_type
+from shardwire.model.statement_time import split_time
 
 Outputs = tuple[int | tuple[str, str], ...]
 

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 from shardwire.bulk.channel import Callback
 from shardwire.encoding.tables import BlockTable
 from shardwire.errors import ShardwireError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.buffers import allocate_view
 from shardwire.rpc.data_client import CallHandle, DataClient
 from shardwire.rpc.endpoint import Endpoint

@@ -24,10 +24,10 @@ from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 
+from shardwire.concurrency.locks import create_short_lock
+from shardwire.concurrency.threads import get_thread_cpu_seconds
+from shardwire.concurrency.working_memory import Reservation, WorkingMemory
 from shardwire.errors import OverloadedError, ShardwireError
-from shardwire.locks import create_short_lock
-from shardwire.threads import get_thread_cpu_seconds
-from shardwire.working_memory import Reservation, WorkingMemory
 
 Result = TypeVar("Result")
 

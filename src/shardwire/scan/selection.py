@@ -29,6 +29,8 @@ from shardwire.encoding.jit import Words, Words2D
 from shardwire.encoding.measure import compute_merge_allowance
 from shardwire.errors import DataUnavailableError
 from shardwire.expressions import Filter
+from shardwire.model.schema import deserialize_schema, qualify_filter
+from shardwire.model.subset import Subset
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.bitmap_cache import BitmapCache
 from shardwire.scan.keys import load_filter
@@ -37,10 +39,8 @@ from shardwire.scan.messages import ExtentBatch, RowRange, ScanTicket
 from shardwire.scan.projection import Projection, compile_projection
 from shardwire.scan.shared_filter import SharedFilter
 from shardwire.scan.tickets import read_tags
-from shardwire.schema import deserialize_schema, qualify_filter
 from shardwire.store import BlockStore
 from shardwire.store.segment import PAGE_BYTES
-from shardwire.subset import Subset
 
 SIZE_FIELD_COUNT = FIXED_BYTES + 1
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from shardwire.context import WorkerContext
 from shardwire.encoding import SELECTED_ROWS, SIZE, STORED_BYTES
+from shardwire.model.traffic import CLIENTS_PEER
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.protocol import describe_error
@@ -27,7 +28,6 @@ from shardwire.scan.messages import ScanTicket
 from shardwire.scan.scheduler import REPAIR_TENANT, Job
 from shardwire.scan.selection import Selection
 from shardwire.scan.tickets import read_tags
-from shardwire.traffic import CLIENTS_PEER
 
 Result = TypeVar("Result")
 

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from shardwire.bulk.shared_memory import SharedMemory, create_shared_memory
 from shardwire.encoding.filtering.program import Program
 from shardwire.expressions import Filter, compile_filter
+from shardwire.model.schema import deserialize_schema
 from shardwire.scan.bitmap_cache import KEY_BYTES
 from shardwire.scan.messages import ExtentBatch, ScanTicket
-from shardwire.schema import deserialize_schema
 
 # Larger compiled keys exist once on a node. Other programs are copied with each call.
 _MAX_COPIED_KEY_BYTES = 1 << 20

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from shardwire.errors import PermissionDeniedError
-from shardwire.model import Shard, Version
+from shardwire.model.metadata import Shard, Version
 from shardwire.scan.messages import RowRange, SignedShard
 
 # An extent's position in the version, its rows with the deleted ones, and the size of its piece.

@@ -12,6 +12,7 @@ from shardwire.cluster.tasks import run_all
 from shardwire.context import WorkerContext
 from shardwire.errors import InvalidRequestError, PermissionDeniedError
 from shardwire.limits import check_limit
+from shardwire.model.schema import compute_cache_weight
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan import messages, sampling
@@ -42,7 +43,6 @@ from shardwire.scan.locating_messages import (
 from shardwire.scan.selection import Selection
 from shardwire.scan.sender import Sender
 from shardwire.scan.tickets import verify_ranges, verify_shard
-from shardwire.schema import compute_cache_weight
 
 # The count of a shard with 50,000 selected extents takes 2.4 MB.
 _MIN_COUNTER_BUDGET_BYTES = 32 << 20

@@ -8,13 +8,13 @@ from collections.abc import Iterable, MutableMapping
 from cachetools import TTLCache
 
 from shardwire.catalog import Transaction
+from shardwire.concurrency.futures import await_shielded
 from shardwire.errors import (
     CatalogUnavailableError,
     InvalidRequestError,
     OverloadedError,
     PermissionDeniedError,
 )
-from shardwire.futures import await_shielded
 from shardwire.rpc.control_server import Prediction
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.security.audit import AuditLog, get_principal_kind

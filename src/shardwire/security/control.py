@@ -9,7 +9,7 @@ from functools import partial
 from shardwire.cluster.periodic import run_periodically
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError
-from shardwire.model import NodeAddress, generate_id
+from shardwire.model.metadata import NodeAddress, generate_id
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.rpc.protocol import TokenMessage
 from shardwire.security import messages

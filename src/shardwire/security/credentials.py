@@ -16,9 +16,9 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from shardwire.config import ANY_NODE, CredentialsConfig
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import validate_name
-from shardwire.private_files import write_private_file
 from shardwire.rpc.credentials import ClientCredentials, get_server_name, read_credential
 from shardwire.security.tokens import ADMIN_USER, generate_token, hash_token
+from shardwire.system.private_files import write_private_file
 
 _VALIDITY = timedelta(days=3650)
 _MAX_CLOCK_SKEW = timedelta(days=2)

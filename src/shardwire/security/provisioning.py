@@ -27,11 +27,11 @@ from shardwire.config import (
     save_config,
 )
 from shardwire.errors import InvalidRequestError
-from shardwire.private_files import write_private_file
 from shardwire.rpc.credentials import read_credential
 from shardwire.rpc.hosts import is_ip_address
 from shardwire.security.credentials import ClusterAuthority
-from shardwire.toml_files import load_toml, save_toml
+from shardwire.system.private_files import write_private_file
+from shardwire.system.toml_files import load_toml, save_toml
 
 DESCRIPTION_FILE = "cluster.toml"
 ETCD_SPACE_OPTIONS = {

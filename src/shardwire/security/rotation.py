@@ -9,12 +9,12 @@ from typing import Literal
 from msgspec.structs import replace
 
 from shardwire.errors import InvalidRequestError
-from shardwire.private_files import write_private_file
 from shardwire.rpc.credentials import read_credential
 from shardwire.security import provisioning
 from shardwire.security.credentials import ClusterAuthority, parse_certificates
 from shardwire.security.provisioning import CERTIFICATE_FILES
-from shardwire.toml_files import save_toml
+from shardwire.system.private_files import write_private_file
+from shardwire.system.toml_files import save_toml
 
 
 def rotate_certificates(directory: Path, step: Literal["start", "issue", "finish"]) -> str:

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from shardwire.config import NodeConfig, PeerConfig, save_config
 from shardwire.errors import InvalidRequestError
-from shardwire.private_files import write_private_file
 from shardwire.rpc.credentials import read_credential
 from shardwire.security.credentials import parse_certificates
 from shardwire.security.provisioning import ClusterDescription, list_node_configs
-from shardwire.toml_files import load_toml
+from shardwire.system.private_files import write_private_file
+from shardwire.system.toml_files import load_toml
 
 # Why a trusted name has a new CA: the same cluster rotated it, or another cluster took the name.
 AuthorityChange = Literal["rotated", "replaced"]

@@ -8,9 +8,9 @@ from concurrent.futures import Future
 from cachetools import LRUCache, TTLCache
 from msgspec.structs import replace
 
+from shardwire.concurrency.locks import create_short_lock
 from shardwire.config import NodeConfig
 from shardwire.errors import DataUnavailableError, PermissionDeniedError
-from shardwire.locks import create_short_lock
 from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.node_credentials import NodeCredentials

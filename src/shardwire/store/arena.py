@@ -5,11 +5,11 @@ import time
 from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, nullcontext
 
+from shardwire.concurrency.locks import create_short_lock, yield_to_waiters
+from shardwire.concurrency.threads import lower_thread_priority
 from shardwire.errors import InsufficientMemoryError
-from shardwire.locks import create_short_lock, yield_to_waiters
 from shardwire.store.ranges import Range, RangeSet, align_range, round_up
 from shardwire.store.segment import HUGE_PAGE_BYTES, MappedSegment
-from shardwire.threads import lower_thread_priority
 
 # A freed range stays resident, for reuse, for one to two intervals.
 TRIM_INTERVAL_SECONDS = 15.0

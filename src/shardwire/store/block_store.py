@@ -17,11 +17,9 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 from numpy.typing import ArrayLike, NDArray
 
-from shardwire.checksum import compute_checksum
+from shardwire.concurrency.locks import create_short_lock
 from shardwire.encoding.tables import CHECKSUM, OFFSET, SIZE, BlockTable
 from shardwire.errors import CorruptDataError, DataUnavailableError, StaleEpochError
-from shardwire.locks import create_short_lock
-from shardwire.private_files import ensure_private_directory
 from shardwire.store.arena import Arena
 from shardwire.store.budget import Budget, Usage
 from shardwire.store.directory_lock import lock_directory
@@ -47,6 +45,8 @@ from shardwire.store.objects import (
 from shardwire.store.ranges import Range, align_range, merge_ranges, round_up
 from shardwire.store.segment import PAGE_BYTES, MappedSegment, is_linked
 from shardwire.store.sharing import Sharing, SharingGroups, describe_sharing
+from shardwire.system.checksum import compute_checksum
+from shardwire.system.private_files import ensure_private_directory
 
 # Address space is free, and this much of it makes fragmentation harmless.
 _ADDRESS_SPACE_FACTOR = 8

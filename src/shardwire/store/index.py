@@ -17,7 +17,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from shardwire.errors import InsufficientMemoryError, VersionMismatchError
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
 from shardwire.store.ranges import Range
 from shardwire.store.segment import is_linked, open_private_file
 

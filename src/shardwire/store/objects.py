@@ -10,7 +10,6 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
-from shardwire.checksum import compute_checksum
 from shardwire.encoding.tables import (
     ENTRY_WORDS,
     OFFSET,
@@ -25,6 +24,7 @@ from shardwire.errors import CorruptDataError, DataUnavailableError
 from shardwire.store.index import Record
 from shardwire.store.ranges import Range, align_range, merge_ranges, round_up
 from shardwire.store.segment import PAGE_BYTES
+from shardwire.system.checksum import compute_checksum
 
 logger = logging.getLogger(__name__)
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.errors import DataUnavailableError, InvalidRequestError
-from shardwire.planning import compute_partition, intersect_range
+from shardwire.model.planning import compute_partition, intersect_range
 from shardwire.scan.messages import Size
 from shardwire.store.segment import PAGE_BYTES
 from shardwire.transfer.messages import SliceSpec

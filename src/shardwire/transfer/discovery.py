@@ -8,8 +8,8 @@ from shardwire.arrays.categories import remove_categories
 from shardwire.arrays.read_service import ReadService
 from shardwire.context import ControlContext
 from shardwire.maintenance.losses.control import describe_array
+from shardwire.model.schema import deserialize_schema, serialize_schema
 from shardwire.rpc.endpoint import Caller, Empty
-from shardwire.schema import deserialize_schema, serialize_schema
 from shardwire.transfer.source_client import get_source_client
 
 

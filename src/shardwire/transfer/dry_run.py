@@ -14,8 +14,8 @@ from shardwire.cluster.placement import subdivide_domains
 from shardwire.cluster.tasks import run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, OutcomeUnknownError
-from shardwire.model import generate_id, get_original_id
-from shardwire.planning import compute_overlaps
+from shardwire.model.metadata import generate_id, get_original_id
+from shardwire.model.planning import compute_overlaps
 from shardwire.rpc.endpoint import Empty
 from shardwire.scan.pieces import sum_sizes
 from shardwire.transfer.assignment import (

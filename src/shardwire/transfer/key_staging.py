@@ -9,7 +9,9 @@ from shardwire.arrays.pins import KEY_UPLOAD_PREFIX, Pin, release_pin, save_pin
 from shardwire.arrays.records import load_array
 from shardwire.context import ControlContext
 from shardwire.expressions.subsets import resolve_key_columns
-from shardwire.model import Version
+from shardwire.model.metadata import Version
+from shardwire.model.schema import deserialize_schema
+from shardwire.model.subset import Subset
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.key_messages import (
     RELEASE_KEYS,
@@ -21,8 +23,6 @@ from shardwire.scan.key_messages import (
     StageKeysRequest,
 )
 from shardwire.scan.keys import MIN_KEY_COPY_COUNT, rank_key_holders
-from shardwire.schema import deserialize_schema
-from shardwire.subset import Subset
 from shardwire.transfer.source_client import SourceClient, get_source_client
 
 

@@ -6,12 +6,12 @@ from msgspec import Meta, Struct
 
 from shardwire.arrays.messages import VersionName
 from shardwire.arrays.pins import DEFAULT_SLOT_TTL_SECONDS, PinPhase
-from shardwire.column_spec import ColumnSpecs, bind_column_times, list_expressions
-from shardwire.model import NodeAddress
+from shardwire.model.column_spec import ColumnSpecs, bind_column_times, list_expressions
+from shardwire.model.metadata import NodeAddress
+from shardwire.model.statement_time import bind_time, reads_clock
+from shardwire.model.subset import Subset
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import SignedShard
-from shardwire.statement_time import bind_time, reads_clock
-from shardwire.subset import Subset
 
 State = Literal["accepting", "queued", "counting", "streaming", "committed", "failed", "cancelled"]
 Milestone = Literal["accepted", "finished", "replicated"]

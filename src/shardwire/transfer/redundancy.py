@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable, Mapping
 from shardwire.cluster.domains import map_domains, may_lack_domains
 from shardwire.cluster.members import Member
 from shardwire.cluster.placement import get_configured_domain
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 
 # Stands for every domain, if some rows may have no reachable copy even now.
 ANY_DOMAIN = ""

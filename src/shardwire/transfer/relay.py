@@ -12,7 +12,7 @@ from msgspec import defstruct
 from shardwire.cluster.tasks import discard_task
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, NodeUnreachableError
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.endpoint import Access, Caller, Endpoint, Request, Response
 from shardwire.scan.key_messages import RELEASE_KEYS, STAGE_KEYS
 from shardwire.scan.messages import COUNT_SHARD

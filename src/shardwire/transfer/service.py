@@ -18,7 +18,6 @@ from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.membership import CHANGE_KEY
 from shardwire.cluster.periodic import run_periodically
 from shardwire.cluster.tasks import run_all
-from shardwire.column_spec import check_slice_limits
 from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayNotFoundError,
@@ -36,7 +35,8 @@ from shardwire.limits import (
     check_limit,
     validate_name,
 )
-from shardwire.model import generate_id
+from shardwire.model.column_spec import check_slice_limits
+from shardwire.model.metadata import generate_id
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.transfer import messages
 from shardwire.transfer.assignment import adapt_partition, validate_partition

@@ -5,7 +5,7 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
-from shardwire.futures import await_shielded, ignore_exception
+from shardwire.concurrency.futures import await_shielded, ignore_exception
 
 Result = TypeVar("Result")
 

@@ -14,8 +14,8 @@ from shardwire.errors import (
     DataUnavailableError,
     NodeUnreachableError,
 )
-from shardwire.model import NodeAddress
-from shardwire.planning import intersect_range
+from shardwire.model.metadata import NodeAddress
+from shardwire.model.planning import intersect_range
 from shardwire.rpc.endpoint import Endpoint
 from shardwire.scan.fetch import get_count_timeout
 from shardwire.scan.messages import (

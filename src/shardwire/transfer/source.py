@@ -27,10 +27,9 @@ from shardwire.arrays.range_index import release_range_indexes, select_range_ind
 from shardwire.arrays.records import ArrayState, load_array
 from shardwire.arrays.tags import get_tag_name
 from shardwire.catalog import Transaction, decode_record, encode_record
-from shardwire.checksum import compute_checksum
 from shardwire.cluster.call_fence import fence_earlier_attempts
 from shardwire.cluster.release import OWN_RELEASE
-from shardwire.column_spec import ColumnSpecs, check_slice_limits, measure_expressions
+from shardwire.concurrency.futures import ignore_exception
 from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayNotFoundError,
@@ -42,7 +41,6 @@ from shardwire.errors import (
 )
 from shardwire.expressions import Filter, compile_filter
 from shardwire.expressions.projection import ResolvedColumns, resolve_projection
-from shardwire.futures import ignore_exception
 from shardwire.limits import (
     check_limit,
     validate_name,
@@ -50,7 +48,9 @@ from shardwire.limits import (
 from shardwire.maintenance.losses.control import find_damaged_shards, load_incomplete_nodes
 from shardwire.manifest.partition_pruning import list_excluded_partitions
 from shardwire.manifest.pruning import list_excluded_shards
-from shardwire.model import Shard, Version
+from shardwire.model.column_spec import ColumnSpecs, check_slice_limits, measure_expressions
+from shardwire.model.metadata import Shard, Version
+from shardwire.model.schema import cache_by_schema_size, deserialize_schema
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.fetch import get_count_timeout
 from shardwire.scan.messages import (
@@ -62,7 +62,7 @@ from shardwire.scan.messages import (
     SignedShard,
 )
 from shardwire.scan.tickets import sign_shards
-from shardwire.schema import cache_by_schema_size, deserialize_schema
+from shardwire.system.checksum import compute_checksum
 from shardwire.transfer import messages
 from shardwire.transfer.admission import (
     COMPILING_FILTER,

@@ -8,6 +8,7 @@ from contextlib import suppress
 from functools import lru_cache
 
 from shardwire.cluster.tasks import discard_task
+from shardwire.concurrency.futures import ignore_exception
 from shardwire.context import ControlContext
 from shardwire.errors import (
     CatalogUnavailableError,
@@ -18,8 +19,7 @@ from shardwire.errors import (
     ShardwireError,
     VersionMismatchError,
 )
-from shardwire.futures import ignore_exception
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.async_client import is_trust_rejection
 from shardwire.rpc.endpoint import Empty, Endpoint, Request, Response
 from shardwire.rpc.suspects import Suspects

@@ -9,8 +9,8 @@ from shardwire.arrays.pins import Pin, renew_record
 from shardwire.catalog import Transaction
 from shardwire.cluster.members import Member
 from shardwire.cluster.membership import CHANGE_KEY
-from shardwire.model import NodeAddress, Shard
-from shardwire.planning import compute_partition
+from shardwire.model.metadata import NodeAddress, Shard
+from shardwire.model.planning import compute_partition
 from shardwire.reordering import Buckets, RowOrder, SortKey
 from shardwire.scan.messages import SignedShard, Size
 from shardwire.transfer.messages import FINAL_STATES, Snapshot

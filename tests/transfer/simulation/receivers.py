@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from shardwire import errors
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.transfer.assignment import list_stripes
 from shardwire.transfer.receiver.messages import (
     Assignment,

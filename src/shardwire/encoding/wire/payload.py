@@ -11,7 +11,7 @@ from shardwire.encoding.tables import SIZE, BlockTable
 from shardwire.encoding.wire.reader import read_records
 from shardwire.encoding.wire.writer import Settings, replace_records, write_records
 from shardwire.errors import CorruptDataError
-from shardwire.zstd import compress_frame, decompress_frame
+from shardwire.system.zstd import compress_frame, decompress_frame
 
 # The settings and the zstd level of each effort. docs/block-format.md has their sizes and costs.
 _EFFORTS = {

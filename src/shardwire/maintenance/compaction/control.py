@@ -37,7 +37,7 @@ from shardwire.maintenance.compaction.rounds import CompactionRound, call_manife
 from shardwire.maintenance.health import needs_repair
 from shardwire.maintenance.snapshot import VersionRecord
 from shardwire.maintenance.tag_usage import find_tagged_extents
-from shardwire.model import NodeAddress, Shard, Version
+from shardwire.model.metadata import NodeAddress, Shard, Version
 
 logger = logging.getLogger(__name__)
 

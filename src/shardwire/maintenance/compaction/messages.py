@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from shardwire.arrays.messages import WriteTicket
 from shardwire.maintenance.messages import JobResponse
-from shardwire.model import Extent, Shard
+from shardwire.model.metadata import Extent, Shard
 from shardwire.rpc.endpoint import Access, Endpoint
 
 # Consecutive extents that become one.

@@ -15,8 +15,8 @@ from shardwire.maintenance.compaction.messages import RewrittenRun
 from shardwire.manifest import bounds
 from shardwire.manifest.key_bounds import inherit_key_bounds
 from shardwire.manifest.table import Manifest
-from shardwire.model import Extent, Shard, Version, get_original_id
-from shardwire.schema import deserialize_schema
+from shardwire.model.metadata import Extent, Shard, Version, get_original_id
+from shardwire.model.schema import deserialize_schema
 
 MAX_PLANNED_EXTENT_COUNT = 1024
 # The fewest extents that are merged while appends still follow them.

@@ -31,7 +31,7 @@ from shardwire.maintenance import jobs
 from shardwire.maintenance.compaction import messages, policy
 from shardwire.maintenance.compaction.messages import RewriteRequest, RewrittenRun, Run
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
-from shardwire.model import Shard, Version
+from shardwire.model.metadata import Shard, Version
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 
 # The array's writers wait while manifests are replaced.

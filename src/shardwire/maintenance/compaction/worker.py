@@ -16,6 +16,7 @@ from shardwire.arrays.messages import ExtentProof
 from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.arrays.worker import create_uploader
 from shardwire.bulk.channel import Callback
+from shardwire.concurrency.threads import create_bulk_pool
 from shardwire.context import WorkerContext
 from shardwire.encoding import (
     SIZE,
@@ -43,12 +44,11 @@ from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows
 from shardwire.manifest.lineage import assign_ancestry, concatenate_ancestries
 from shardwire.manifest.provenance import concatenate_provenance
 from shardwire.manifest.storage import load_manifest, save_manifest
-from shardwire.model import Extent, Shard
+from shardwire.model.metadata import Extent, Shard
+from shardwire.model.schema import deserialize_schema, is_string_type
 from shardwire.rpc.data_server import DataCall
 from shardwire.scan.extent_loading import fetch_extent, load_extent_blocks
 from shardwire.scan.scheduler import COMPACTION_TENANT
-from shardwire.schema import deserialize_schema, is_string_type
-from shardwire.threads import create_bulk_pool
 
 logger = logging.getLogger(__name__)
 

@@ -37,7 +37,7 @@ from shardwire.maintenance.losses.messages import DeleteLostRequest, Losses, Sto
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS, ObjectIds
 from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS
 from shardwire.maintenance.snapshot import CatalogSnapshot
-from shardwire.model import Shard, Version
+from shardwire.model.metadata import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.store.ranges import merge_ranges
 

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from shardwire.arrays.messages import MUTATION_ACCESS, MutationRequest, Receipt, RowRange
 from shardwire.maintenance.messages import JobResponse, ObjectIds
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 
 

@@ -18,7 +18,7 @@ from shardwire.maintenance.staged_copies import copy_staged_objects
 from shardwire.manifest.pages import NO_HOLDER
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.manifest.table import Manifest
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.store.ranges import merge_ranges
 

@@ -20,7 +20,7 @@ from shardwire.errors import CatalogUnavailableError, DataUnavailableError
 from shardwire.management.continuity import inspect_backend
 from shardwire.management.recovery.legacy_histories import select_markers
 from shardwire.management.recovery.lost_nodes import list_lost_nodes
-from shardwire.model import NodeAddress, generate_id
+from shardwire.model.metadata import NodeAddress, generate_id
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.security.replication import PRINCIPAL_PREFIX
 

@@ -4,7 +4,7 @@ from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import INTERNAL_PREFIX, KeyRange, scan_entries
 from shardwire.context import ControlContext
 from shardwire.management.continuity import inspect_backend
-from shardwire.model import NodeAddress
+from shardwire.model.metadata import NodeAddress
 
 
 def _get_prefix(catalog: Catalog) -> str:

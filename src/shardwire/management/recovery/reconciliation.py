@@ -16,7 +16,7 @@ from shardwire.catalog.restore import Replay
 from shardwire.cluster.members import Member
 from shardwire.cluster.messages import RecoveryReport
 from shardwire.errors import CorruptDataError
-from shardwire.model import get_original_id
+from shardwire.model.metadata import get_original_id
 from shardwire.transfer import records as transfer_records
 
 

@@ -1,6 +1,6 @@
 """Has a holder write each part's manifest: first with one copy of each row, and then with all."""
 
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.transfer.coordinator import abandonment, events, reservations
 from shardwire.transfer.coordinator.attempt import Assembly, Attempt, Holdings
 from shardwire.transfer.receiver.messages import AssembleRequest, Part, VerifiedStripe

@@ -9,7 +9,7 @@ from msgspec import Struct, field
 
 from shardwire.catalog import Transaction
 from shardwire.cluster.members import Member
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.transfer.assignment import GroupedSizes
 from shardwire.transfer.coordinator.events import Command, Key, SliceCount
 from shardwire.transfer.messages import Snapshot

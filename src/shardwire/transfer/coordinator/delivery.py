@@ -7,7 +7,7 @@ source's pin. If that shares a domain with a receiver, the commit waits for all 
 from msgspec.structs import replace
 
 from shardwire.catalog import Transaction
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.transfer.coordinator import (
     assembling,
     dispatch,

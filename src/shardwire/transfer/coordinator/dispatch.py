@@ -6,7 +6,7 @@ from itertools import accumulate
 
 from msgspec.structs import replace
 
-from shardwire.planning import intersect_range
+from shardwire.model.planning import intersect_range
 from shardwire.transfer.assignment import count_shard_rows
 from shardwire.transfer.coordinator import (
     balancing,

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from shardwire.catalog import Transaction
 from shardwire.cluster.members import Member
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.scan.messages import Piece, SignedShard, Size
 from shardwire.transfer.messages import PinRequest, Snapshot, UnpinRequest
 from shardwire.transfer.receiver.messages import (

@@ -22,9 +22,9 @@ from shardwire.context import ControlContext
 from shardwire.errors import ArrayExistsError, StaleEpochError
 from shardwire.maintenance.losses.abandonment import is_abandonment_requested
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
-from shardwire.model import Shard, Version
+from shardwire.model.metadata import Shard, Version
+from shardwire.model.schema import deserialize_schema
 from shardwire.rpc.endpoint import Endpoint, Request, Response
-from shardwire.schema import deserialize_schema
 from shardwire.security.principals import Permission
 from shardwire.transfer import records
 from shardwire.transfer.coordinator import events

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays.pins import PinPhase
 from shardwire.errors import ArrayNotFoundError, PinReleasedError, TransferFailedError
-from shardwire.model import get_original_id
+from shardwire.model.metadata import get_original_id
 from shardwire.transfer.coordinator import events, reporting
 from shardwire.transfer.coordinator.attempt import RENEWAL_SECONDS, RETRY_SECONDS, Attempt
 from shardwire.transfer.coordinator.events import PIN_KEY, RECORD_KEY

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.transfer.coordinator import (
     abandonment,
     assembling,

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import asdict, replace
 
 from shardwire.catalog import Transaction
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.transfer.assignment import list_stripes
 from shardwire.transfer.coordinator import events, reservations
 from shardwire.transfer.coordinator.attempt import (

@@ -28,7 +28,7 @@ from shardwire.maintenance.messages import (
 )
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.manifest.table import Manifest
-from shardwire.model import Extent, Shard
+from shardwire.model.metadata import Extent, Shard
 from shardwire.transfer.receiver.ledger import Ledger, build_gap
 from shardwire.transfer.receiver.messages import (
     DISCARD_LINKS,

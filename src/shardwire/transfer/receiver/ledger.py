@@ -9,16 +9,16 @@ from itertools import chain
 import msgspec
 from msgspec.structs import replace
 
-from shardwire.checksum import compute_checksum
+from shardwire.concurrency.locks import create_short_lock
 from shardwire.encoding.tables import SIZE
 from shardwire.errors import CorruptDataError, DataUnavailableError
-from shardwire.locks import create_short_lock
 from shardwire.manifest.provenance import Span, encode_provenance, slice_spans
-from shardwire.model import Extent, generate_id
+from shardwire.model.metadata import Extent, generate_id
 from shardwire.scan.chunk_reader import Chunk
 from shardwire.store import BlockStore
 from shardwire.store.objects import Allocation
 from shardwire.store.ranges import Range, RangeSet
+from shardwire.system.checksum import compute_checksum
 from shardwire.transfer.receiver.messages import Stripe, StripeStatus
 from shardwire.transfer.reuse.messages import AdoptedExtent
 

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from shardwire.maintenance.messages import JobResponse
-from shardwire.model import Extent, NodeAddress, Shard
+from shardwire.model.metadata import Extent, NodeAddress, Shard
 from shardwire.rpc.endpoint import Access, Empty, Endpoint
 from shardwire.scan.messages import Piece, SignedShard
 from shardwire.transfer.shuffle.messages import ShufflePlan

@@ -8,11 +8,11 @@ from collections.abc import Awaitable, MutableMapping
 from cachetools import LRUCache
 from msgspec.structs import replace
 
+from shardwire.concurrency.locks import create_short_lock
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, StaleEpochError
-from shardwire.locks import create_short_lock
 from shardwire.maintenance.jobs import Lease, register_job
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
 from shardwire.scan.fetch_pool import FetchPool

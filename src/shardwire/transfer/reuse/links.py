@@ -28,7 +28,7 @@ from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.manifest.bounds import measure_block_bounds
 from shardwire.manifest.lineage import assign_ancestry, get_ancestry, slice_ancestry
 from shardwire.manifest.provenance import Span, encode_provenance, list_spans, slice_spans
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
 from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.transfer.reuse.messages import (
     ADOPT_LINKS,

@@ -17,7 +17,7 @@ from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.manifest.provenance import Span, list_spans
 from shardwire.manifest.storage import load_manifest
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
 from shardwire.scan.holders import try_holders
 from shardwire.scan.locating_messages import (
     LOCATE_SPANS,

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from shardwire.maintenance.messages import JobResponse
 from shardwire.manifest.provenance import Span
-from shardwire.model import Extent, NodeAddress, Shard
+from shardwire.model.metadata import Extent, NodeAddress, Shard
 from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.scan.messages import SignedShard
 from shardwire.transfer.messages import SliceSpec

@@ -21,8 +21,8 @@ from shardwire.encoding.bitmaps import build_bitmap
 from shardwire.errors import CorruptDataError
 from shardwire.manifest.history import RunBounds, decode_runs, list_run_rows
 from shardwire.manifest.lineage import Ancestry, get_ancestry, insert_runs, record_delete
-from shardwire.model import Extent
-from shardwire.planning import intersect_range
+from shardwire.model.metadata import Extent
+from shardwire.model.planning import intersect_range
 from shardwire.scan.locating_messages import Patch, decode_patch
 
 

@@ -13,14 +13,15 @@ from msgspec.structs import replace
 
 from shardwire.arrays.records import load_array
 from shardwire.catalog import decode_record, encode_record
-from shardwire.checksum import compute_checksum
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.maintenance.jobs import run_job
 from shardwire.manifest.provenance import Span
-from shardwire.model import Shard, Version, get_original_id
-from shardwire.planning import compute_overlaps
+from shardwire.model.metadata import Shard, Version, get_original_id
+from shardwire.model.planning import compute_overlaps
+from shardwire.model.schema import deserialize_schema, get_field_id
+from shardwire.model.statement_time import bind_time
 from shardwire.scan.locating_messages import (
     LOCATE_SPANS,
     LOCATE_TIMEOUT_SECONDS,
@@ -29,8 +30,7 @@ from shardwire.scan.locating_messages import (
     Location,
 )
 from shardwire.scan.messages import Size
-from shardwire.schema import deserialize_schema, get_field_id
-from shardwire.statement_time import bind_time
+from shardwire.system.checksum import compute_checksum
 from shardwire.transfer.assignment import count_shard_rows
 from shardwire.transfer.messages import SliceSpec, Snapshot
 from shardwire.transfer.records import TransferRecord, encode_spec

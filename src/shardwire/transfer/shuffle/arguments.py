@@ -8,9 +8,9 @@ from shardwire.arrays.records import load_array
 from shardwire.context import ControlContext
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import MAX_PARTITION_COUNT, check_limit
+from shardwire.model.schema import deserialize_schema
 from shardwire.reordering import RowOrder, resolve_partition_by, resolve_sort_by
 from shardwire.rpc.endpoint import Caller
-from shardwire.schema import deserialize_schema
 from shardwire.transfer.messages import SliceSpec, SortBy
 from shardwire.transfer.shuffle.colocation import fetch_partition_nodes
 from shardwire.transfer.shuffle.messages import Partitioning

@@ -9,7 +9,7 @@ from shardwire.context import ControlContext, WorkerContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.jobs import Lease, run_job
 from shardwire.manifest.storage import load_manifest
-from shardwire.model import Shard, Version
+from shardwire.model.metadata import Shard, Version
 from shardwire.transfer.shuffle.messages import LOCATE_PARTITIONS, PartitionNodes, PartitionShards
 
 _THREAD_COUNT = 16

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from shardwire.maintenance.messages import JobResponse
-from shardwire.model import Shard
+from shardwire.model.metadata import Shard
 from shardwire.reordering import Buckets, RowOrder
 from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.scan.chunks import ChunkOptions, ObjectRequest

@@ -15,6 +15,7 @@ from shardwire.encoding.jit import Indices, Words
 from shardwire.encoding.layout import STRING
 from shardwire.errors import CorruptDataError
 from shardwire.maintenance.jobs import run_job
+from shardwire.model.schema import deserialize_schema, has_string_blocks
 from shardwire.reordering import (
     Buckets,
     RowOrder,
@@ -29,7 +30,6 @@ from shardwire.scan.sampling import (
     SamplePart,
     list_sample_ranks,
 )
-from shardwire.schema import deserialize_schema, has_string_blocks
 from shardwire.transfer.assignment import count_shard_rows
 from shardwire.transfer.messages import SliceSpec, Snapshot
 from shardwire.transfer.shuffle.arguments import resolve_order

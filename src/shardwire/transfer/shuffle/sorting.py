@@ -9,9 +9,9 @@ from shardwire.encoding.jit import Words2D, Words3D
 from shardwire.errors import CorruptDataError
 from shardwire.manifest.bounds import measure_bounds
 from shardwire.manifest.key_bounds import measure_key_bounds
-from shardwire.model import generate_id
+from shardwire.model.metadata import generate_id
+from shardwire.model.schema import deserialize_schema
 from shardwire.reordering import SortKey, sort_rows
-from shardwire.schema import deserialize_schema
 from shardwire.transfer.receiver.ledger import LedgerEntry
 from shardwire.transfer.shuffle.staging import Fragments
 

@@ -17,9 +17,9 @@ from shardwire.encoding import CHECKSUM, SIZE, BlockTable
 from shardwire.encoding.jit import Words, Words2D, Words3D
 from shardwire.encoding.tables import ENTRY_WORDS
 from shardwire.errors import DataUnavailableError
-from shardwire.model import Extent, generate_id
+from shardwire.model.metadata import Extent, generate_id
+from shardwire.model.schema import deserialize_schema
 from shardwire.reordering import split_rows
-from shardwire.schema import deserialize_schema
 from shardwire.store import BlockStore
 from shardwire.store.lazy_allocation import LazyAllocation
 from shardwire.transfer.receiver.ledger import Ledger, LedgerEntry

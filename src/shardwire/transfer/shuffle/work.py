@@ -22,7 +22,7 @@ from shardwire.context import WorkerContext
 from shardwire.encoding import CHECKSUM, list_blocks
 from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireError
 from shardwire.maintenance.jobs import register_job
-from shardwire.model import Extent
+from shardwire.model.metadata import Extent
 from shardwire.rpc.data_server import DataCall
 from shardwire.scan.fetch_pool import FetchPool
 from shardwire.store.lazy_allocation import LazyAllocation

@@ -4,7 +4,7 @@ from collections import Counter
 
 from msgspec import Struct
 
-from shardwire.locks import create_short_lock
+from shardwire.concurrency.locks import create_short_lock
 
 # Stands for all users' reads. No cluster name contains a space.
 CLIENTS_PEER = "client reads"

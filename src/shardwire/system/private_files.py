@@ -5,8 +5,8 @@ import stat
 from contextlib import suppress
 from pathlib import Path
 
-from shardwire.durable_files import choose_temporary_path, replace_file, sync_directory_entry
 from shardwire.errors import InvalidRequestError
+from shardwire.system.durable_files import choose_temporary_path, replace_file, sync_directory_entry
 
 
 def ensure_private_directory(directory: Path) -> None:

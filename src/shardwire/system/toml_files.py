@@ -10,7 +10,7 @@ from msgspec import Struct, inspect
 
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import suggest_name
-from shardwire.private_files import write_private_file
+from shardwire.system.private_files import write_private_file
 
 Document = TypeVar("Document", bound=Struct)
 

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from shardwire.limits import MAX_COLUMN_COUNT, MAX_FILTER_LENGTH, MAX_QUERY_LENGTH, check_limit
-from shardwire.statement_time import bind_time, split_time
+from shardwire.model.statement_time import bind_time, split_time
 
 # The name of a source column, or an output name and its SQL expression. Unlike a dict, a tuple of
 # these is hashable, and equal only to one with the same order.

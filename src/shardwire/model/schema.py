@@ -12,8 +12,6 @@ import msgspec
 import pyarrow as pa
 
 from shardwire.errors import InvalidRequestError
-from shardwire.foreign_metadata import remove_stale_metadata
-from shardwire.leaves import NESTED_TYPES, map_leaf_types
 from shardwire.limits import (
     MAX_COLUMN_COUNT,
     MAX_COLUMN_NAME_BYTES,
@@ -21,7 +19,9 @@ from shardwire.limits import (
     MAX_VALUE_BYTES,
     check_limit,
 )
-from shardwire.zstd import compress_frame, decompress_frame, get_content_size
+from shardwire.model.foreign_metadata import remove_stale_metadata
+from shardwire.model.leaves import NESTED_TYPES, map_leaf_types
+from shardwire.system.zstd import compress_frame, decompress_frame, get_content_size
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 

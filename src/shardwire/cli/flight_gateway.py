@@ -22,8 +22,8 @@ from shardwire.arrays.range_index import remove_range_indexes
 from shardwire.client.client import Client
 from shardwire.client.profiles import Profile
 from shardwire.expressions import compile_filter, resolve_columns
-from shardwire.foreign_metadata import remove_stale_metadata
-from shardwire.statement_time import bind_time
+from shardwire.model.foreign_metadata import remove_stale_metadata
+from shardwire.model.statement_time import bind_time
 
 _MIDDLEWARE_KEY = "token"
 _MAX_CACHED_CLIENT_COUNT = 32

@@ -99,7 +99,7 @@ class Version(Struct, frozen=True, kw_only=True):
     array: str
     # Compaction publishes the same rows and shard boundaries as ID+SUFFIX. Users see only ID.
     id: str
-    # The output of shardwire.schema.serialize_schema.
+    # The output of shardwire.model.schema.serialize_schema.
     schema: bytes
     replicas: int
     shards: tuple[Shard, ...]

@@ -1,0 +1,1 @@
+"""Threads, locks, futures, timeouts and the memory budget that threads share."""

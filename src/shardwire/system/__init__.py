@@ -1,0 +1,1 @@
+"""Wrappers of the operating system, the interpreter and native libraries."""
