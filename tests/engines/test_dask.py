@@ -1,4 +1,6 @@
 import gc
+import subprocess
+import sys
 import threading
 from contextlib import suppress
 from decimal import Decimal
@@ -150,6 +152,32 @@ def test_failed_computation_releases_the_pin(lab, array_name, scheduler_client):
         pytest.fail("the computation succeeded")
 
     wait_until(lambda: not is_pinned(lab, array_name))
+
+
+SAMPLING_PROGRAM = """
+import gc, sys, threading
+import shardwire.dask
+
+def sample_frames():
+    gc.enable()
+    return sys._current_frames()
+
+gc.collect()
+gc.disable()
+# With these objects, a collection is due at the first allocation in sample_frames.
+containers = [[] for _ in range(2 * gc.get_threshold()[0])]
+dictionaries = [{} for _ in range(10)]
+# The dictionary of frames reuses one of these, so that allocation is under the interpreter's lock.
+del dictionaries
+gc.callbacks.append(lambda phase, details: threading.Thread().start())
+frames = sample_frames()
+gc.callbacks.clear()
+assert threading.get_ident() in frames and gc.isenabled()
+"""
+
+
+def test_profiler_does_not_deadlock_with_a_thread_that_starts_during_a_collection():
+    subprocess.run([sys.executable, "-c", SAMPLING_PROGRAM], check=True, timeout=120)
 
 
 def test_tasks_prefer_their_hosts(lab, array_name, cluster, scheduler_client, monkeypatch):
