@@ -5,11 +5,18 @@ import multiprocessing
 import os
 import socket
 import sys
+from concurrent.futures import ProcessPoolExecutor
 
 from shardwire.local import fork_server
 
 _CONTEXT = multiprocessing.get_context("forkserver")
 _CONTEXT.set_forkserver_preload(["tests.node_template", __name__])
+
+
+def call_in_new_process(function, *arguments):
+    """For measurements of a whole process, which the other threads of a test worker would alter."""
+    with ProcessPoolExecutor(1, _CONTEXT) as executor:
+        return executor.submit(function, *arguments).result()
 
 
 class ForkedServer:

@@ -19,6 +19,7 @@ from tests.encoding.columns import (
     generate_column,
     generate_indices,
 )
+from tests.template_process import call_in_new_process
 
 
 @pytest.mark.parametrize(
@@ -112,7 +113,8 @@ def test_encoded_and_gathered_blocks_are_adjacent():
             assert block.ctypes.data + len(block) == following.ctypes.data
 
 
-def test_kernels_leak_no_memory_and_no_references():
+def measure_kernel_runs(run_count):
+    """Return the traced bytes and the reference counts of the inputs after each run."""
     batch = generate_events(0, 0, 5000)
     blocks, indices = encoding.encode_batch(batch), np.arange(0, 5000, 7, dtype=np.int32)
     reducer = encoding.BlockReducer(
@@ -134,11 +136,14 @@ def test_kernels_leak_no_memory_and_no_references():
     run_kernels()
     tracemalloc.start()
     try:
-        (first_bytes, first_counts), *_, (last_bytes, last_counts) = [
-            run_kernels() for _ in range(20)
-        ]
+        return [run_kernels() for _ in range(run_count)]
     finally:
         tracemalloc.stop()
+
+
+def test_kernels_leak_no_memory_and_no_references():
+    measurements = call_in_new_process(measure_kernel_runs, 20)
+    (first_bytes, first_counts), *_, (last_bytes, last_counts) = measurements
     assert last_counts == first_counts
     assert last_bytes - first_bytes < 64 << 10
 

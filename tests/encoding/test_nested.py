@@ -15,6 +15,7 @@ from tests.encoding.nested_columns import (
     generate_nested_type,
     list_nested_values,
 )
+from tests.template_process import call_in_new_process
 
 
 def generate_case(seed):
@@ -66,9 +67,7 @@ def test_stored_form_is_stable():
     ]
 
 
-@pytest.mark.parametrize("value_type", [pa.int64(), pa.string()])
-def test_packing_a_slice_allocates_nothing_for_other_rows(value_type):
-    row_count = 1_000_000
+def measure_slice_packing(value_type, row_count):
     values = pa.array(np.arange(row_count), mask=np.arange(row_count) % 2 == 0).cast(value_type)
     lists = pa.ListArray.from_arrays(np.arange(row_count + 1, dtype=np.int32), values)[-10:]
     pack_nested(lists)
@@ -81,4 +80,10 @@ def test_packing_a_slice_allocates_nothing_for_other_rows(value_type):
         tracemalloc.stop()
 
     assert unpack_nested(packed, lists.type) == lists
-    assert peak_bytes < row_count // 10
+    return peak_bytes
+
+
+@pytest.mark.parametrize("value_type", [pa.int64(), pa.string()])
+def test_packing_a_slice_allocates_nothing_for_other_rows(value_type):
+    row_count = 1_000_000
+    assert call_in_new_process(measure_slice_packing, value_type, row_count) < row_count // 10

@@ -12,6 +12,7 @@ import pytest
 import shardwire
 from shardwire.local.cleanup import NAMESPACE_DIRECTORY, is_process_alive
 from shardwire.local.etcd import find_etcd
+from tests.template_process import call_in_new_process
 
 TABLE = pa.table({"number": range(1000)})
 requires_etcd = pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
@@ -89,12 +90,16 @@ def test_kill_keeps_memory_and_wipe_erases_it():
     assert not platform.store_directory.exists()
 
 
-def test_close_releases_all_descriptors():
-    expected_descriptors = set(os.listdir("/proc/self/fd"))
+def list_leaked_descriptors():
+    initial_descriptors = set(os.listdir("/proc/self/fd"))
     with shardwire.LocalPlatform({"lab": 1}) as platform:
         platform.connect("lab").write("numbers", TABLE)
     platform.close()
-    assert set(os.listdir("/proc/self/fd")) <= expected_descriptors
+    return set(os.listdir("/proc/self/fd")) - initial_descriptors
+
+
+def test_close_releases_all_descriptors():
+    assert call_in_new_process(list_leaked_descriptors) == set()
 
 
 @pytest.mark.requires_root

@@ -62,21 +62,27 @@ def test_refusal_reaches_a_caller_that_sends_a_large_payload(servers, data_clien
         data_client.call(servers.address, CUSTOM, Text(), timeout=TIMEOUT, payload=[bytes(1 << 25)])
 
 
+def list_connection_threads():
+    return {thread for thread in threading.enumerate() if thread.name == "connection"}
+
+
 def test_stale_pooled_connection_is_replaced(servers, data_client):
+    earlier_threads = list_connection_threads()
     call_echo(data_client, servers)
     servers.stop()
-    wait_until(lambda: all(thread.name != "connection" for thread in threading.enumerate()))
+    wait_until(lambda: list_connection_threads() <= earlier_threads)
     servers.start()
     assert call_echo(data_client, servers) == b"content"
 
 
 def test_idle_connections_have_no_threads_and_stay_usable(servers, data_client):
+    earlier_threads = list_connection_threads()
     call_echo(data_client, servers)
     with ExitStack() as resources:
         for _ in range(30):
             client = resources.enter_context(closing(DataClient(data_client._credentials)))
             call_echo(client, servers)
-        assert sum(thread.name == "connection" for thread in threading.enumerate()) < 15
+        assert len(list_connection_threads() - earlier_threads) < 15
     assert call_echo(data_client, servers) == b"content"
 
 
@@ -119,19 +125,16 @@ def test_receive_window_can_be_limited_and_restored(servers, data_client):
 
 
 def test_threads_of_a_burst_exit_once_idle(servers, data_client, monkeypatch):
-    def list_threads():
-        return {thread for thread in threading.enumerate() if thread.name == "connection"}
-
     def wait_for_all_calls(request, call):
         barrier.wait(TIMEOUT)
         return request
 
     monkeypatch.setattr(data_listener, "_THREAD_IDLE_TIMEOUT_SECONDS", 0.01)
-    barrier, earlier_threads = threading.Barrier(12), list_threads()
+    barrier, earlier_threads = threading.Barrier(12), list_connection_threads()
     servers.data.register(CUSTOM, wait_for_all_calls)
     call_server = partial(data_client.call, servers.address, CUSTOM, timeout=TIMEOUT)
     with ThreadPoolExecutor(barrier.parties) as pool:
         list(pool.map(call_server, [Text()] * barrier.parties))
 
-    wait_until(lambda: len(list_threads() - earlier_threads) <= 3)
+    wait_until(lambda: len(list_connection_threads() - earlier_threads) <= 3)
     assert call_echo(data_client, servers) == b"content"

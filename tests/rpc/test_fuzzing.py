@@ -10,6 +10,7 @@ from shardwire.errors import ShardwireError
 from shardwire.limits import MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES
 from shardwire.rpc import frames
 from tests.rpc.servers import ECHO, TIMEOUT, Text, open_tls_socket
+from tests.template_process import call_in_new_process
 
 VALID_FRAME = frames.encode_frame(ECHO.name, Text("text"))
 VALID_HTTP_REQUEST = b"POST /v2/echo HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n{}"
@@ -41,8 +42,7 @@ def parse_frame(content, message_type):
     return frames.decode_response(frame, message_type)
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_frame_parser_raises_only_shardwire_errors_in_bounded_memory(seed):
+def measure_parser_peak_bytes(seed):
     generator = random.Random(seed)
     valid = frames.encode_frame(frames.SUCCESS, {"key": [(Text("a"), Text("b")), ()]})
     tracemalloc.start()
@@ -53,7 +53,12 @@ def test_frame_parser_raises_only_shardwire_errors_in_bounded_memory(seed):
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
-    assert peak_bytes < 16 << 20
+    return peak_bytes
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_frame_parser_raises_only_shardwire_errors_in_bounded_memory(seed):
+    assert call_in_new_process(measure_parser_peak_bytes, seed) < 16 << 20
 
 
 @pytest.mark.parametrize(

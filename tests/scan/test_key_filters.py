@@ -15,6 +15,7 @@ from shardwire.model.subset import Subset
 from shardwire.scan import key_filters
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.key_filters import MIN_LIMIT_BYTES, KeyFilterCache
+from tests.template_process import call_in_new_process
 
 
 def load_filter(cache, digest, byte_count, during_compilation=lambda: None):
@@ -64,12 +65,17 @@ def test_refused_keys_are_read_once_and_freed():
     assert [reference() is None for reference in references] == [True]
 
 
-def test_filter_does_not_keep_the_decoded_keys():
+def measure_key_filter():
     allocated_bytes = pa.total_allocated_bytes()
     keys = pa.record_batch({"name": pa.array(range(100_000)).cast(pa.string())})
     row_filter, key_bytes = compile_subset(None, Subset(), keys, keys.schema), keys.nbytes
     del keys
-    assert pa.total_allocated_bytes() - allocated_bytes < key_bytes / 2 < row_filter.byte_count
+    return pa.total_allocated_bytes() - allocated_bytes, key_bytes, row_filter.byte_count
+
+
+def test_filter_does_not_keep_the_decoded_keys():
+    retained_bytes, key_bytes, filter_bytes = call_in_new_process(measure_key_filter)
+    assert retained_bytes < key_bytes / 2 < filter_bytes
 
 
 def test_narrow_keys_count_their_compiled_size():
