@@ -28,6 +28,8 @@ _TAKEOVER_SECONDS = 3.0
 _PARTIAL_CUT_KINDS = ("cut", "cut_one_way", "cut_pair")
 # A few of the workload's largest slices take this long at the lowest cap.
 _MAX_CAP_WAIT_SECONDS = 15.0
+# A count has few steps, and each can wait for a silent node once.
+_MAX_COUNT_SECONDS = 15.0
 # The size of the workload's longest row before encoding.
 _MAX_ROW_BYTES = 50
 _TRANSFER_KINDS = ("pull", "conflicting_pull", "status", "wait", "cancel")
@@ -265,7 +267,7 @@ def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Viola
         reports = [report for _, report in group if not report.response.status.has_outcome]
         if not reports:
             continue
-        start, end = reports[0].end, reports[-1].start
+        start, end = _find_idle_period(reports, transfer.request.stall_timeout)
         excess_seconds = end - start - transfer.request.stall_timeout - _MARGIN_SECONDS
         faults = history.list_cluster_faults(start, end) if excess_seconds > 0 else []
         coordinators = {str(report.response.status.coordinator) for report in reports}
@@ -277,6 +279,19 @@ def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Viola
         if not may_wait or excess_seconds > _compute_cap_seconds(history, start, end):
             message = f"no progress for {end - start:.1f} s: {reports[-1].format_summary()}"
             yield Violation("P4", message, is_timing=True)
+
+
+def _find_idle_period(reports: list[Operation], stall_timeout: float) -> tuple[float, float]:
+    """Return the longest period without progress among `reports`, which have equal positions.
+
+    A counted or matched shard is progress that only `idle_seconds` shows.
+    """
+    start, end = reports[0].end, reports[-1].start
+    is_counting = reports[0].response.status.state == "counting"
+    if not is_counting or end - start > stall_timeout + _MAX_COUNT_SECONDS:
+        return start, end
+    periods = ((max(start, r.start - r.response.idle_seconds), r.start) for r in reports)
+    return max(periods, key=lambda period: period[1] - period[0])
 
 
 def _compute_delay_seconds(

@@ -482,6 +482,34 @@ def test_snapshot_may_be_gone_only_after_a_change_of_rows(groups, row_count, exp
     assert list_broken_promises(operations) == expected
 
 
+@pytest.mark.parametrize(
+    ("state", "idle_seconds", "end", "expected"),
+    [
+        ("counting", 1, 20, []),
+        ("counting", 13, 20, ["P4"]),
+        ("counting", 1, 31, ["P4"]),
+        ("streaming", 1, 20, ["P4"]),
+    ],
+)
+def test_count_stalls_from_its_last_progress(state, idle_seconds, end, expected):
+    response = Response(status=replace(STREAMING, state=state), idle_seconds=idle_seconds)
+    reports = [replace(build_report("wait", start, None), response=response) for start in (4, end)]
+    assert list_broken_promises([*build_failure(COMMITTED, end + 2), *reports]) == expected
+
+
+@pytest.mark.parametrize(("read_start", "expected"), [(32, []), (26, ["error"])])
+def test_refresh_may_be_dropped_before_its_commit_is_reported(read_start, expected):
+    fields = {"refresh_id": "refresh", "replace": True}
+    operations = [
+        *(each for each in build_transfer() if each.request.kind != "replace"),
+        build_report("pull", 30, STREAMING, **fields),
+        build_call("read", read_start, read_start + 1, side="destination", contents=OLD),
+        build_call("drop", 34, 35, side="destination"),
+        build_report("status", 92, COMMITTED, "final", **fields),
+    ]
+    assert list_broken_promises(operations, usages=[Usage("source", {}, {})]) == expected
+
+
 def test_completed_run_has_read_every_committed_pull():
     usages = [Usage("source", {}, {})]
     assert list_broken_promises(build_transfer(), usages=usages) == []
