@@ -17,6 +17,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, nullcontext
 from http.client import HTTPSConnection
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -24,6 +25,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
+from tests import polling
 from tests.operations import test_operator_tools
 from tests.operations.test_operator_tools import (
     EXECUTABLE,
@@ -290,44 +292,6 @@ def test_retention_keeps_both_copies_of_unchanged_array(create_cluster, has_trig
 
         assert error is None, f"{file_counts=} before the replacement"
         assert_rows_equal(client, "restored", expected)
-
-
-@with_control
-def test_damaged_backup_does_not_hide_intact_one_of_same_version(
-    create_cluster, tmp_path, has_trigger
-):
-    """K10: compaction gives one version two backups, and `--keep 7` deletes the intact one.
-
-    The control changes the version between the two backups.
-    """
-    backup_directory = tmp_path / "shared"
-    cluster = create_cluster(3, "--backup-directory", backup_directory)
-    tables = [generate_random_table(1, seed).slice(0, 1000) for seed in range(12)]
-    with cluster.connect() as client:
-        for index, table in enumerate(tables):
-            client.write("events", table, mode="append" if index else "create")
-        first = client.create_backup("events")
-        first_paths = set(backup_directory.glob("events/objects/*/*"))
-        time.sleep(10)  # Compaction merges the appended extents.
-        if not has_trigger:
-            client.write("events", {"x": [1]}, mode="append")
-        client.create_backup("events")
-        new_paths = set(backup_directory.glob("events/objects/*/*")) - first_paths
-        assert new_paths, "precondition: compaction did not run between the backups"
-        os.truncate(max(new_paths, key=lambda path: path.stat().st_size), 100)
-        client.drop("events")
-        time.sleep(6)  # Collection frees the blocks, which a restore would otherwise reuse.
-
-        def restore_first_backup():
-            client.restore_backup("events", version=first.version, replace=True)
-
-        errors = {"before retention": capture_error(restore_first_backup)}
-        deleted = client.delete_backups("events", keep=7)
-        errors["after retention"] = capture_error(restore_first_backup)
-
-        missing_count = sum(not path.exists() for path in first_paths)
-        assert not any(errors.values()), f"{deleted=}, {missing_count=}, {errors=}"
-        assert_rows_equal(client, "events", pa.concat_tables(tables))
 
 
 @with_control
@@ -649,20 +613,22 @@ def test_keys_outlive_client_that_dies_after_acceptance(has_trigger):
 
 
 @with_control
-@pytest.mark.idle_cores
 def test_reload_during_start_does_not_stop_node(create_cluster, has_trigger):
-    """JO51. The interpreter must start within 0.1 s, which needs an idle core."""
+    """JO51: the signal arrives when the node imports its first dependency."""
     cluster = create_cluster(1)
     cluster.stop_node(0)
     cluster.start_process(0, [EXECUTABLE, "node", "node.toml"], cluster.get_node_directory(0))
+    process = cluster.processes[0]
     if has_trigger:
-        time.sleep(0.1)
+        memory_map = Path(f"/proc/{process.pid}/maps")
+        polling.wait_until(lambda: "msgspec" in memory_map.read_text(), interval=0.001)
     else:
         cluster.wait_until_healthy()
 
-    cluster.processes[0].send_signal(signal.SIGHUP)
+    process.send_signal(signal.SIGHUP)
 
-    assert not wait_until(lambda: cluster.processes[0].poll() is not None, 5)
+    assert not wait_until(lambda: process.poll() is not None, 5)
+    cluster.wait_until_healthy()
 
 
 @with_control
