@@ -136,7 +136,8 @@ class FaultyCluster:
 
 
 @contextmanager
-def start_cluster(node_count, **options):
+def start_cluster(node_count, preload=(), **options):
+    options["preload"] = ["tests.cluster.regular_checkpoints", *preload]
     with shardwire.LocalPlatform({"lab": node_count}, catalog="etcd", **options) as platform:
         yield FaultyCluster(platform)
 

@@ -31,7 +31,8 @@ TABLE = pa.table({"id": range(10_000)})
 
 @pytest.fixture(scope="module")
 def platform():
-    with shardwire.LocalPlatform({"mother": 3}, catalog="etcd") as platform:
+    preload = ["tests.cluster.regular_checkpoints"]
+    with shardwire.LocalPlatform({"mother": 3}, catalog="etcd", preload=preload) as platform:
         platform.connect("mother").write_shards("events", [TABLE[:10], TABLE[10:99], TABLE[99:]])
         yield platform
 

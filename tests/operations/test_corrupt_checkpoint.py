@@ -1,11 +1,10 @@
 """Recovery with a damaged checkpoint."""
 
-import time
-
 import pyarrow as pa
 
 from tests.operations import test_operator_procedures
 from tests.operations.test_operator_procedures import assert_rows_equal, with_control
+from tests.polling import wait_until
 from tests.support.platforms import capture_error, requires_etcd
 
 pytestmark = requires_etcd
@@ -18,8 +17,12 @@ def test_recover_detects_corrupt_checkpoint(create_cluster, has_trigger):
     cluster, expected = create_cluster(3), pa.table({"temperature": range(1000)})
     with cluster.connect() as client:
         client.write("events", expected)
-    cluster.wait_for_checkpoint()
-    time.sleep(0.5)
+
+    def count_current_checkpoints():
+        paths = cluster.list_state_files("checkpoint")
+        return sum(b"versions/events/" in path.read_bytes() for path in paths)
+
+    wait_until(lambda: count_current_checkpoints() == 3, timeout=240)
     cluster.replace_etcd_with_empty_member()
     if has_trigger:
         [path] = cluster.get_node_directory(2).glob("state/catalog-*/checkpoint")

@@ -79,7 +79,8 @@ class Cluster(test_operator_tools.Cluster):
 
     def wait_for_log_truncation(self):
         paths = self.list_state_files("*.log")
-        assert wait_until(lambda: not any(path.exists() for path in paths), 150)
+        # This needs a checkpoint, which follows the previous one after 100 times its duration.
+        assert wait_until(lambda: not any(path.exists() for path in paths), 240)
 
 
 @pytest.fixture
