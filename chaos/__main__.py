@@ -15,6 +15,7 @@ from chaos.catalog_losses import run_catalog_losses
 from chaos.defects import DEFECTS
 from chaos.history import SIDES
 from chaos.main_job import run_main_job
+from chaos.pipelines import run_pipelines
 from chaos.profiles import PROFILES, Profile, WorkloadOptions
 from chaos.rack_loss import RACK_FAULTS, run_rack_loss
 from chaos.report import report_histories
@@ -57,7 +58,10 @@ def parse_arguments() -> argparse.Namespace:
     rack_loss = commands.add_parser("rack-loss", help="lose one of two racks under load")
     rack_loss.add_argument("--seed", type=int, default=1)
     rack_loss.add_argument("--fault", choices=RACK_FAULTS, default=RACK_FAULTS[0])
-    for command in (local, suite, deployed, main_job, catalog):
+    pipelines = commands.add_parser("pipelines", help="combine features on nested rows")
+    pipelines.add_argument("--seed", type=int, default=1)
+    pipelines.add_argument("--fault-count", type=int, default=60)
+    for command in (local, suite, deployed, main_job, catalog, pipelines):
         command.add_argument("--output-directory", type=Path, help="default: a temporary one")
     check = commands.add_parser("check", help="check saved histories")
     check.add_argument("directories", type=Path, nargs="+")
@@ -152,6 +156,11 @@ def main() -> int:
             return _print_violations(run_single_faults(arguments.seed, arguments.node_count))
         case "rack-loss":
             return _print_violations(run_rack_loss(arguments.seed, arguments.fault))
+        case "pipelines":
+            names = [f"pipelines-{arguments.seed}"]
+            [directory] = _create_directories(arguments.output_directory, names)
+            violations = run_pipelines(arguments.seed, arguments.fault_count, directory)
+            return _print_violations(violations)
         case "deployed":
             directories = run_deployed(arguments)
         case _:

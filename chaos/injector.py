@@ -57,6 +57,8 @@ class Injector:
     def _run_sequence(self, plans: Iterator[PlannedFault], profile: Profile) -> None:
         try:
             for plan in plans:
+                if plan.role == "client" and not self._clients:
+                    return
                 if self._stop.wait(plan.delay):
                     return
                 try:
