@@ -57,7 +57,7 @@ class _ArraySource:
                 frame = pl.DataFrame(batch)
                 if predicate is not None:
                     frame = frame.filter(predicate)
-                yield frame[:, []] if columns == [] else frame
+                yield pl.DataFrame(height=frame.height) if columns == [] else frame
 
 
 def _parse_predicate(predicate: pl.Expr, schema: pa.Schema) -> Node:

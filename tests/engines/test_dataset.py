@@ -62,6 +62,9 @@ def test_polars_pushes_columns_filters_and_limits_down(lab, events, reads):
         lambda each: each.select(pl.len()),
         lambda each: each.head(0),
         lambda each: each.with_row_index().filter(is_low).tail(4),
+        # These need no column of the array.
+        lambda each: each.with_row_index().select("index"),
+        lambda each: each.with_row_index().filter(pl.col("index") % 3 > 0).select(pl.len()),
         lambda each: each.filter(is_low).join(each.head(50), on="channel").sort(pl.all()),
     ]
 
