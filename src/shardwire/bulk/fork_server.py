@@ -9,13 +9,13 @@ import socket
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from itertools import pairwise
 from typing import NoReturn
 
 from shardwire.bulk.process import ProcessSettings, run_bulk_process
 from shardwire.system.processes import (
     BULK_PROCESS_NAME,
     FORK_SERVER_NAME,
+    close_descriptors,
     exit_with_parent,
     set_process_name,
 )
@@ -70,9 +70,7 @@ def _run_child(parent_pid: int, name: str, function: Callable[[], None]) -> NoRe
 
 def _serve_requests(connection: socket.socket, inherited_descriptor: int) -> None:
     # The control process notices the worker's exit when the last copy of their socket closes.
-    kept = sorted([2, connection.fileno(), inherited_descriptor, os.sysconf("SC_OPEN_MAX")])
-    for previous, descriptor in pairwise(kept):
-        os.closerange(previous + 1, descriptor)
+    close_descriptors({0, 1, 2, connection.fileno(), inherited_descriptor})
     with open(os.devnull) as null_file:
         os.dup2(null_file.fileno(), 0)
     server_pid, worker_pid = os.getpid(), os.getppid()

@@ -33,6 +33,18 @@ def create_memory_file(name: str) -> int:
     return descriptor
 
 
+def close_descriptors(kept_descriptors: set[int]) -> None:
+    """Close all others.
+
+    os.closerange tries every number before Linux 5.9 and in conda-forge's Python. That takes
+    minutes in a container whose RLIMIT_NOFILE is 2**30.
+    """
+    for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - kept_descriptors:
+        # The listing's own descriptor is already closed.
+        with suppress(OSError):
+            os.close(descriptor)
+
+
 def set_process_name(name: str) -> None:
     _libc.prctl(_PR_SET_NAME, name.encode(), 0, 0, 0)
 
