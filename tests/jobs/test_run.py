@@ -6,6 +6,7 @@ import signal
 import stat
 import subprocess
 import time
+from contextlib import suppress
 
 import psutil
 import pyarrow.compute as pc
@@ -13,6 +14,7 @@ import pytest
 
 from shardwire.errors import InvalidRequestError
 from shardwire.jobs.launchers import find_position
+from shardwire.local.cleanup import is_process_alive
 from tests.polling import wait_until
 
 CONNECT = "import shardwire, sys\nclient = shardwire.connect()\n"
@@ -73,6 +75,32 @@ def test_sigterm_reaches_the_command_and_releases_the_pins(site, rank):
 
     assert [each.wait(30) for each in ranks] == [128 + signal.SIGTERM] * 2
     assert site.list_leftovers() == site.mother.list_outbound() == []
+
+
+@pytest.mark.parametrize("signal_name", ["SIGUSR1", "SIGUSR2"])
+def test_checkpoint_signal_to_all_processes_affects_only_the_command(site, signal_name):
+    script = f"""
+import signal
+print(signal.getsignal(signal.{signal_name}) == signal.SIG_DFL)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.{signal_name}])
+print()
+signal.sigwait([signal.{signal_name}])
+"""
+    ranks = site.start_job(script + PULL + "input()", site.hosts[:2])
+    assert [ranks[0].stdout.readline() for _ in range(2)] == ["True\n", "\n"]
+    processes = [psutil.Process(rank.pid) for rank in ranks]
+    # The nodes, etcd, the cleanup processes and the command.
+    children = [child for process in processes for child in process.children()]
+    descendants = [each for child in children for each in child.children(recursive=True)]
+
+    for process in [*processes, *descendants, *children]:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(signal.Signals[signal_name])
+
+    assert ranks[0].stdout.readline() == f"2 {count_selected_rows(site)}\n"
+    assert [each for each in children if not is_process_alive(each.pid)] == []
+    assert ranks[0].communicate("\n", timeout=60)[1] == ""
+    assert [rank.wait(30) for rank in ranks] == [0, 0]
 
 
 def test_killed_job_frees_its_pins_and_memory_beside_two_other_jobs(site):

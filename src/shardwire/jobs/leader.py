@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import sys
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -13,7 +14,12 @@ from shardwire.client.profiles import PROFILE_VARIABLE, Profile, save_profile
 from shardwire.config import format_address
 from shardwire.errors import DataUnavailableError, InvalidRequestError, ShardwireError
 from shardwire.jobs.credential import Source, call_source
-from shardwire.jobs.options import START_TIMEOUT_SECONDS, STOP_TIMEOUT_SECONDS, JobOptions
+from shardwire.jobs.options import (
+    COMMAND_SIGNALS,
+    START_TIMEOUT_SECONDS,
+    STOP_TIMEOUT_SECONDS,
+    JobOptions,
+)
 from shardwire.jobs.provisioning import build_setups
 from shardwire.jobs.rendezvous import End, Join, Link, Started, connect_to_leader, invite_ranks
 from shardwire.local.cleanup import CleanupProcess
@@ -114,7 +120,7 @@ class Leader:
         environment = os.environ | {PROFILE_VARIABLE: str(self._profile_path)}
         try:
             start.result()
-            process = await asyncio.create_subprocess_exec(*self._options.command, env=environment)
+            process = await _start_command(self._options.command, environment)
         except ShardwireError as error:
             return End(1, str(error))
         except OSError as error:
@@ -187,3 +193,15 @@ class Leader:
         token = self._tokens[source.cluster]
         with suppress(ShardwireError):
             call_source(source, token, RELEASE_JOB, Empty(), _RELEASE_TIMEOUT_SECONDS)
+
+
+async def _start_command(
+    command: Sequence[str], environment: Mapping[str, str]
+) -> asyncio.subprocess.Process:
+    """A shell cannot trap a signal that it inherits as ignored, but exec resets a handled one."""
+    handlers = {each: signal.signal(each, lambda *_: None) for each in COMMAND_SIGNALS}
+    try:
+        return await asyncio.create_subprocess_exec(*command, env=environment)
+    finally:
+        for signal_number, handler in handlers.items():
+            signal.signal(signal_number, handler)

@@ -12,7 +12,12 @@ from shardwire.config import NodeConfig, save_config
 from shardwire.errors import ShardwireError
 from shardwire.jobs.directories import create_rank_directory
 from shardwire.jobs.leader import Leader
-from shardwire.jobs.options import START_TIMEOUT_SECONDS, STOP_TIMEOUT_SECONDS, JobOptions
+from shardwire.jobs.options import (
+    COMMAND_SIGNALS,
+    START_TIMEOUT_SECONDS,
+    STOP_TIMEOUT_SECONDS,
+    JobOptions,
+)
 from shardwire.jobs.provisioning import ETCD_CONFIG_PATH
 from shardwire.jobs.rendezvous import End, Join, Link, Setup, Started, Stopped, wait_for_leader
 from shardwire.local.cleanup import CleanupProcess
@@ -27,6 +32,9 @@ _RESTART_DELAY_SECONDS = 1.0
 
 async def run_rank(options: JobOptions) -> int:
     """Return the job's exit code, once everything of this rank is removed."""
+    # Every process of the rank inherits this.
+    for signal_number in COMMAND_SIGNALS:
+        signal.signal(signal_number, signal.SIG_IGN)
     options.rendezvous_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with ExitStack() as resources:
         rank = _Rank(options, resources)
