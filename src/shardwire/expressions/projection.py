@@ -26,7 +26,12 @@ from shardwire.model.column_spec import (
     check_column_limits,
     measure_expressions,
 )
-from shardwire.model.schema import deserialize_schema, serialize_schema, validate_schema
+from shardwire.model.schema import (
+    deserialize_schema,
+    hide_field_ids,
+    serialize_schema,
+    validate_schema,
+)
 from shardwire.model.statement_time import split_time
 from shardwire.system.checksum import compute_checksum
 
@@ -126,7 +131,9 @@ def _resolve_expressions(columns: tuple[ColumnSpec, ...], schema: pa.Schema) -> 
             fields.append(pa.field(name, pa.uuid() if data_type == UUID_TYPE else data_type))
             outputs.append((name, compiled.text))
             input_indices |= compiled.input_indices
-    projected = pa.schema(fields, _rename_pandas_metadata(schema, source_names) or None)
+    # An inherited field ID could equal that of another output. Names are unique.
+    metadata = _rename_pandas_metadata(schema, source_names)
+    projected = hide_field_ids(pa.schema(fields, metadata or None))
     validate_schema(projected)
     # The inputs' fields tell a column from an earlier one with the same name.
     inputs = pa.schema(map(schema.field, sorted(input_indices))).serialize().to_pybytes()
