@@ -263,3 +263,37 @@ def test_case_and_coalesce_select_lists_of_uuids(client):
     client.write("u", {"x": [None, [UUID(int=2)], None], "y": [[UUID(int=1)], [], None]})
     result = client.query("SELECT coalesce(x, y) AS x FROM u")
     assert result["x"].to_pylist() == [[UUID(int=1)], [UUID(int=2)], None]
+
+
+@pytest.mark.parametrize("clause", ["WHERE id < 0", "WHERE id % 2 = 0 ORDER BY id LIMIT 1"])
+def test_query_without_rows_has_a_column_of_nested_uuids(client, clause):
+    elements = pa.array([bytes(16)], pa.binary(16)).cast(pa.uuid())
+    table = pa.table({"id": [1], "x": pa.ListArray.from_arrays([0, 1], elements)})
+    client.write("t", table)
+
+    result = client.query(f"SELECT * FROM t {clause}")
+
+    assert (result.num_rows, result.schema) == (0, table.schema)
+
+
+@pytest.mark.parametrize(
+    "data_type, value",
+    [
+        (pa.list_(pa.null()), [None] * 3),
+        (pa.map_(pa.string(), pa.null()), [("a", None), ("b", None)]),
+    ],
+)
+def test_elements_of_type_null_keep_their_count_in_casts(client, data_type, value):
+    def build_type(number_type):
+        return pa.struct({"nulls": data_type, "number": number_type})
+
+    values = [{"nulls": value, "number": 1}]
+    table = pa.table({"id": [1], "x": pa.array(values, build_type(pa.int8()))})
+    client.write("t", table.append_column("text", pa.array(["{}"], pa.json_())))
+    assert client.query("SELECT coalesce(x, x) AS x FROM t")["x"].to_pylist() == values
+
+    client.alter_column("t", "x", type=build_type(pa.int16()))
+    assert read_values(client) == values
+
+    assert client.upsert("t", table, on="id").updated_row_count == 1
+    assert read_values(client) == values

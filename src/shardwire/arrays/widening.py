@@ -16,6 +16,7 @@ from shardwire.expressions.data_types import (
     get_physical_range,
     get_unit,
 )
+from shardwire.model.leaves import cast_array
 from shardwire.model.schema import (
     has_same_structure,
     is_nested_type,
@@ -55,7 +56,7 @@ def cast_values(values: pa.Array, target: pa.DataType) -> pa.Array:
         # Arrow refuses to cast most views and dictionaries, and corrupts list views.
         values = convert_nested(values, get_plain_form(values.type))
     if is_nested_type(target):
-        return convert_nested(values.cast(get_plain_form(target)), target)
+        return convert_nested(cast_array(values, get_plain_form(target)), target)
     if pa.types.is_integer(values.type) and pa.types.is_decimal(target):
         # Arrow converts integers only to a type that has the digits of their whole width.
         values = values.cast(pa.decimal128(20, 0))

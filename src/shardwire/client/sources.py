@@ -36,6 +36,7 @@ from shardwire.client.streams import (
     forget_stream,
 )
 from shardwire.errors import InvalidRequestError
+from shardwire.model.leaves import cast_array
 from shardwire.model.schema import is_nested_type, replace_json_types, validate_schema
 
 
@@ -179,10 +180,15 @@ def _resolve_ranges(source: Source, labeler: RangeLabeler) -> Source:
     return Source(schema, list(batches) if isinstance(source.batches, list) else batches)
 
 
+def _replace_json_columns(batch: pa.RecordBatch) -> pa.RecordBatch:
+    schema = replace_json_types(batch.schema)
+    return pa.record_batch(list(map(cast_array, batch.columns, schema.types)), schema=schema)
+
+
 def _convert_json_columns(source: Source) -> Source:
     if (schema := replace_json_types(source.schema)) == source.schema:
         return source
-    batches = (batch.cast(replace_json_types(batch.schema)) for batch in source.batches)
+    batches = map(_replace_json_columns, source.batches)
     is_list = isinstance(source.batches, list)
     return replace(source, schema=schema, batches=list(batches) if is_list else batches)
 

@@ -17,6 +17,7 @@ from shardwire.expressions.expression import (
 )
 from shardwire.expressions.masks import find_true_rows
 from shardwire.expressions.rows import Rows
+from shardwire.model.leaves import cast_array
 
 
 def build_not(operand: Expression) -> Expression:
@@ -91,6 +92,7 @@ def build_coalesce(*operands: Expression) -> Expression:
 
     def evaluate(rows: Rows) -> pa.Array:
         # Arrow changes a negative decimal scale to zero.
-        return reduce(_fill_nulls, (each.evaluate(rows) for each in values)).cast(values[0].type)
+        result = reduce(_fill_nulls, (each.evaluate(rows) for each in values))
+        return cast_array(result, values[0].type)
 
     return build_choice(values, evaluate)

@@ -37,6 +37,7 @@ from shardwire.expressions.expression import (
 )
 from shardwire.expressions.rows import Rows
 from shardwire.limits import suggest_name
+from shardwire.model.leaves import cast_array
 from shardwire.model.schema import is_string_type
 
 
@@ -67,7 +68,7 @@ def _convert_values(values: pa.Array) -> pa.Array:
     """Return elements or fields in the type in which expressions see a column."""
     data_type = get_compute_type(values.type)
     values = values.storage if isinstance(values, pa.ExtensionArray) else values
-    return values if values.type == data_type else values.cast(data_type)
+    return cast_array(values, data_type)
 
 
 def _take_values(values: pa.Array, indices: Words, is_found: Mask) -> pa.Array:

@@ -64,6 +64,18 @@ def map_leaves(convert_leaf: Callable[[pa.Array], pa.Array], array: pa.Array) ->
     return _map_children(convert_leaf, pa.concat_arrays([array]))
 
 
+def cast_array(array: pa.Array, target: pa.DataType) -> pa.Array:
+    """Like `array.cast`, which gives a list's elements of type null a wrong length."""
+    if array.type == target:
+        return array
+    are_null = list(map(pa.types.is_null, list_leaf_types(target)))
+    if not (isinstance(target, NESTED_TYPES) and any(are_null)):
+        return array.cast(target)
+    array = array.cast(map_leaf_types(lambda t: pa.bool_() if t == pa.null() else t, target))
+    flags = iter(are_null)
+    return map_leaves(lambda leaf: pa.nulls(len(leaf)) if next(flags) else leaf, array)
+
+
 def _map_children(convert_leaf: Callable[[pa.Array], pa.Array], array: pa.Array) -> pa.Array:
     data_type = array.type
     if not isinstance(data_type, NESTED_TYPES):

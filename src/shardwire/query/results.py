@@ -107,7 +107,11 @@ class StateAccumulator:
 
     def _prepare_merge(self) -> pa.Table:
         self._reserve_bytes(self._plan.merge_memory_factor * self.byte_count)
-        return pa.concat_tables(self.states or [self._plan.state_schema.empty_table()])
+        if self.states:
+            return pa.concat_tables(self.states)
+        # Schema.empty_table fails on nested UUIDs.
+        schema = self._plan.state_schema
+        return pa.table([pa.nulls(0, data_type) for data_type in schema.types], schema)
 
     def _reserve_bytes(self, byte_count: int) -> None:
         if is_large := self.byte_count > _MIN_MERGE_BYTES:
