@@ -75,8 +75,10 @@ def test_queued_pulls_keep_their_snapshots_and_can_end_early():
 @pytest.mark.parametrize("row_count", [30_000, 300_000])
 def test_100_capped_pulls_with_the_default_queue(row_count):
     """The pulls start, or end, although the first ones are slow."""
-    table = build_noise(row_count)
-    with shardwire.LocalPlatform({"mother": 1, "lab": 1}, core_count=1) as platform:
+    table, preload = build_noise(row_count), ["tests.transfer.rare_spare_threads"]
+    with shardwire.LocalPlatform(
+        {"mother": 1, "lab": 1}, core_count=1, preload=preload
+    ) as platform:
         mother, lab = platform.connect("mother"), platform.connect("lab")
         mother.write("events", table)
         worker = psutil.Process(platform.get_node("lab", 0).pids[-1])
