@@ -19,6 +19,7 @@ from shardwire.rpc.control_connection import ControlConnection
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.rpc.frames import decode_response
+from shardwire.rpc.protocol import get_endpoint_path
 from tests.rpc.servers import ECHO, TIMEOUT, Text, open_tls_socket, wait_until
 
 TLS_RECORD_START = b"\x16\x03\x01"
@@ -128,7 +129,23 @@ def test_control_request_is_refused_by_its_declared_size(servers):
 def test_control_version_mismatch_names_both_versions(servers, close_after_test):
     connection = close_after_test(ControlConnection(servers.address, servers.credentials, TIMEOUT))
     _, body = connection.post("/v1/echo", b"{}", {}, lambda is_queued: TIMEOUT)
-    assert b"received protocol version 1, but only 2 is supported" in body
+    assert b"received protocol version 1, but only 3 is supported" in body
+
+
+def test_control_port_serves_version_2(servers, close_after_test):
+    connection = close_after_test(ControlConnection(servers.address, servers.credentials, TIMEOUT))
+    current, previous, unknown = (
+        connection.post(path, b'{"text": "hello"}', {}, lambda is_queued: TIMEOUT)
+        for path in ("/v3/echo", "/v2/echo", "/v2/missing")
+    )
+    assert current[0] == 200
+    assert previous == current
+    assert b"unknown path '/v2/missing'" in unknown[1]
+
+
+def test_clients_call_a_version_that_release_0_5_refuses():
+    """That release would ignore if_version and version, and so drop or return other rows."""
+    assert not get_endpoint_path("arrays.drop").startswith("/v2/")
 
 
 def test_caller_exhausts_only_its_own_budget():

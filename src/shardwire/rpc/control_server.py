@@ -206,7 +206,7 @@ class ControlServer:
         self, request: web.BaseRequest, connection: HttpConnection
     ) -> web.Response:
         start_time, error_name = time.monotonic(), None
-        route = self.routes.get(request.path)
+        route = self.routes.get(protocol.upgrade_path(request.path))
         try:
             call = ControlCall(
                 start_time - _get_seconds(request, protocol.AGE_HEADER, "0"),
@@ -287,7 +287,7 @@ class ControlServer:
         ):
             self.queue.shed_stale_commands(caller.name, process_id)
         if route is None:
-            version = request.path.removeprefix("/v").partition("/")[0]
+            version = protocol.upgrade_path(request.path).removeprefix("/v").partition("/")[0]
             if version.isdecimal():
                 protocol.check_version(version)
             suggestion = suggest_name(request.path, self.routes)

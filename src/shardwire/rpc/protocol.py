@@ -25,7 +25,9 @@ logger = logging.getLogger(__name__)
 Message = TypeVar("Message")
 
 # Receivers ignore unknown fields, so a new field that changes a result needs a new version.
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
+# Version 3 only added fields, such as if_version, so a request of version 2 keeps its meaning.
+_COMPATIBLE_PATH_PREFIX = "/v2/"
 
 # A client that sends this header gets an interim response at each interval while its request
 # runs, which distinguishes a slow request from a paused or partitioned node.
@@ -123,6 +125,13 @@ def describe_caller(caller: Caller) -> str:
 
 def get_endpoint_path(endpoint_name: str) -> str:
     return f"/v{PROTOCOL_VERSION}/{endpoint_name}"
+
+
+def upgrade_path(path: str) -> str:
+    """Return the current version's path for that of a compatible version, or else `path`."""
+    if path.startswith(_COMPATIBLE_PATH_PREFIX):
+        return get_endpoint_path(path.removeprefix(_COMPATIBLE_PATH_PREFIX))
+    return path
 
 
 def build_unreachable_error(
