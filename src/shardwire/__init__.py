@@ -33,7 +33,7 @@ from shardwire.errors import (
     WaitTimeoutError,
 )
 
-__version__ = "0.5.0"
+__version__ = "0.6.0"
 __all__ = [
     "ArrayDescription",
     "ArrayExistsError",

@@ -1,7 +1,7 @@
 """Save what the installed release stores, so that later releases can be tested on it.
 
 At a release commit, run `python -m tests.compatibility.generate_fixture` and commit the archive.
-It has each node's store and state directories, each catalog, a backup and the expected results.
+It has each node's store and state directories, each catalog, the backups and the expected results.
 It has no keys and no tokens.
 """
 
@@ -16,13 +16,19 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 import shardwire
-from tests.encoding.columns import ALL_TYPES, generate_column
+from tests.encoding.columns import ALL_TYPES, MAPPED_TYPES, generate_column
+from tests.encoding.nested_columns import LIST_FACTORIES, generate_nested_column
 from tests.polling import wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "releases"
 CLUSTERS = {"mother": 2, "lab": 2}
 # Bit-packed streams have a different layout in full tiles of 2,048 values.
 _TILED_ROW_COUNT = 2_200
+_NESTED_TYPES = [
+    *(create_list_type(pa.int32()) for create_list_type in LIST_FACTORIES),
+    pa.struct([("flag", pa.bool_()), ("time", pa.timestamp("ns", "UTC")), ("id", pa.uuid())]),
+    pa.map_(pa.string(), pa.list_(pa.struct([("x", pa.float64())]))),
+]
 
 
 def map_stored_paths(platform):
@@ -83,6 +89,54 @@ def write_arrays(client):
     return expected
 
 
+def write_evolved_array(client):
+    """Return the expected contents of the tag "original" and of the current version."""
+    rng, ids = np.random.default_rng(1), np.arange(120)
+    columns = {"id": ids, "key": (ids % 7).astype("i2"), "obsolete": ids, "label": ids.astype(str)}
+    for index, data_type in enumerate([*MAPPED_TYPES, *_NESTED_TYPES]):
+        columns[f"column_{index}"] = generate_nested_column(rng, data_type, len(ids))
+    original = pa.table(columns)
+    client.write("staging", original)
+    client.create_tag("staging", "original", ttl=86400)
+    client.rename("staging", "evolved")
+
+    client.drop_columns("evolved", ["obsolete"])
+    client.alter_column("evolved", "key", new_name="wide_key", type=pa.int64())
+    # The new column has the name of the dropped one, but another field ID.
+    client.add_columns("evolved", [pa.field("obsolete", pa.list_(pa.string()))])
+    client.upsert("evolved", {"id": [3, 4], "obsolete": [["a", None], []]}, on="id")
+    client.delete("evolved", keys={"id": [50]})
+    client.create_backup("evolved")
+
+    added = pa.array([{3: ["a", None], 4: []}.get(index) for index in ids])
+    current = original.set_column(1, "wide_key", original["key"].cast(pa.int64()))
+    current = current.drop_columns("obsolete").append_column("obsolete", added)
+    return original, pa.concat_tables([current[:50], current[51:]])
+
+
+def pull_reordered_slices(client, original):
+    """Return the expected contents of both. Those of "partitioned" are in the order of `id`."""
+    client.pull(
+        "mother",
+        "evolved",
+        name="partitioned",
+        version="original",
+        columns={"id": "id", "key": "key", "negated": "-id", "nested": original.column_names[-1]},
+        partition_by=["key"],
+        partition_count=3,
+        sort_by=["id"],
+    ).wait(replicated=True)
+    client.create_backup("partitioned")
+    client.pull(
+        "mother", "evolved", name="sorted", version="original", sort_by=[("id", "descending")]
+    ).wait(replicated=True)
+    partitioned = original.select(["id", "key"]).append_column("negated", pc.negate(original["id"]))
+    return {
+        "partitioned": partitioned.append_column("nested", original.columns[-1]),
+        "sorted": pa.concat_tables(original.slice(i, 1) for i in reversed(range(len(original)))),
+    }
+
+
 def populate_platform(platform, output_directory):
     """Store arrays, transfers and principals, and save the expected results."""
     mother, lab = map(platform.connect, CLUSTERS)
@@ -96,6 +150,11 @@ def populate_platform(platform, output_directory):
     }
     status = lab.pull(**request).wait(replicated=True)
     arrays["lab"] = {"pulled": arrays["mother"]["appended"][40:]}
+    # Releases before 0.6.0 have neither these arrays nor these directories.
+    original, evolved = write_evolved_array(mother)
+    arrays["mother-features"] = {"evolved": evolved}
+    arrays["lab-features"] = pull_reordered_slices(lab, original)
+    arrays["tags"] = {"original": original}
     wait_until(lambda: mother.get_status().pin_count == 0)
     mother.create_user("analyst")
     mother.grant_access("read", "writ*", user="analyst")
@@ -103,10 +162,10 @@ def populate_platform(platform, output_directory):
 
     records = msgspec.to_builtins({"request": request, "status": status, "user": user})
     (output_directory / "records.json").write_text(json.dumps(records))
-    for cluster, tables in arrays.items():
-        (output_directory / cluster).mkdir()
+    for directory, tables in arrays.items():
+        (output_directory / directory).mkdir()
         for name, table in tables.items():
-            with pa.ipc.new_stream(output_directory / cluster / name, table.schema) as writer:
+            with pa.ipc.new_stream(output_directory / directory / name, table.schema) as writer:
                 writer.write_table(table)
 
 

@@ -22,11 +22,16 @@ from tests.compatibility.generate_fixture import (
     list_all_nodes,
     map_stored_paths,
 )
-from tests.encoding.columns import list_exact_values
+from tests.encoding.nested_columns import list_nested_values
 from tests.polling import wait_until
 
+ARCHIVE_NAMES = sorted(path.name for path in FIXTURE_DIRECTORY.iterdir())
+since_0_6_0 = pytest.mark.parametrize(
+    "release_directory", ARCHIVE_NAMES[ARCHIVE_NAMES.index("0.6.0.tar.xz") :], indirect=True
+)
 
-@pytest.fixture(scope="module", params=sorted(path.name for path in FIXTURE_DIRECTORY.iterdir()))
+
+@pytest.fixture(scope="module", params=ARCHIVE_NAMES)
 def release_directory(request, tmp_path_factory):
     directory = tmp_path_factory.mktemp("release")
     extract_archive(FIXTURE_DIRECTORY / request.param, directory)
@@ -50,8 +55,9 @@ def upgraded_platform(release_directory):
         for name, path in map_stored_paths(platform).items():
             shutil.rmtree(path, ignore_errors=True)
             path.unlink(missing_ok=True)
-            if (release_directory / name).exists():
-                shutil.move(release_directory / name, path)
+            # The tests inspect `release_directory` to find what the release had.
+            if (source := release_directory / name).exists():
+                (shutil.copytree if source.is_dir() else shutil.copy2)(source, path)
         for cluster in CLUSTERS:
             replace_member_addresses([node.config for node in platform.list_nodes(cluster)])
         for node in nodes:
@@ -66,6 +72,13 @@ def upgraded_platform(release_directory):
 @pytest.fixture(scope="module")
 def records(release_directory):
     return json.loads((release_directory / "expected" / "records.json").read_text())
+
+
+@pytest.fixture(scope="module")
+def feature_tables(release_directory):
+    directory = release_directory / "expected"
+    paths = [*directory.glob("*-features/*"), directory / "tags/original"]
+    return {path.name: pa.ipc.open_stream(path).read_all() for path in paths}
 
 
 def replace_member_addresses(configs):
@@ -96,8 +109,8 @@ def wait_until_healthy(client):
     wait_until(is_healthy)
 
 
-def assert_array_equals(client, name, expected):
-    actual = client.read(name).read_all()
+def assert_array_equals(client, name, expected, **options):
+    actual = client.read(name, **options).read_all()
     assert actual.schema.equals(expected.schema, check_metadata=True)
     for column in expected.column_names:
         actual_values = list_column_values(actual, column)
@@ -105,7 +118,7 @@ def assert_array_equals(client, name, expected):
 
 
 def list_column_values(table, column):
-    return [value for chunk in table[column].chunks for value in list_exact_values(chunk)]
+    return list_nested_values(table[column])
 
 
 def assert_has_fields(actual, expected):
@@ -124,7 +137,8 @@ def test_arrays_can_be_read_modified_and_pulled(
 ):
     client, peer_client = map(upgraded_platform.connect, (cluster, peer))
     paths = sorted((release_directory / "expected" / cluster).iterdir())
-    assert client.list_arrays() == [path.name for path in paths]
+    feature_paths = release_directory.glob(f"expected/{cluster}-features/*")
+    assert client.list_arrays() == sorted(path.name for path in [*paths, *feature_paths])
     for path in paths:
         name, expected = path.name, pa.ipc.open_stream(path).read_all()
         assert_array_equals(client, name, expected)
@@ -220,3 +234,49 @@ def test_user_keeps_its_token_ids_and_grants(upgraded_platform, records):
     assert analyst.list_arrays() == ["written"]
     with pytest.raises(shardwire.PermissionDeniedError):
         analyst.drop("written")
+
+
+@since_0_6_0
+def test_tag_and_changed_columns_keep_their_rows(upgraded_platform, feature_tables):
+    mother = upgraded_platform.connect("mother")
+    assert [(tag.name, tag.ttl) for tag in mother.list_tags("evolved")] == [("original", 86400)]
+    assert_array_equals(mother, "evolved", feature_tables["original"], version="original")
+    assert_array_equals(mother, "evolved", feature_tables["evolved"])
+
+    mother.restore_backup("evolved", new_name="restored")
+    assert_array_equals(mother, "restored", feature_tables["evolved"])
+    mother.drop_columns("restored", ["obsolete"])
+    assert_accepts_changes(mother, "restored", feature_tables["evolved"].drop_columns("obsolete"))
+    mother.drop("restored")
+
+
+@since_0_6_0
+def test_sorted_slice_keeps_its_order(upgraded_platform, feature_tables):
+    lab = upgraded_platform.connect("lab")
+    assert lab.describe("sorted").sort_by == [("id", "descending")]
+    assert_array_equals(lab, "sorted", feature_tables["sorted"])
+    lab.refresh("sorted").wait(replicated=True)
+    assert_array_equals(lab, "sorted", feature_tables["sorted"])
+
+
+@since_0_6_0
+def test_partitioned_slice_keeps_its_partitions(upgraded_platform, feature_tables):
+    lab, expected = upgraded_platform.connect("lab"), feature_tables["partitioned"]
+    stored = lab.read("partitioned").read_all()
+    assert stored.column_names == expected.column_names
+    for column in expected.column_names:
+        actual_values = list_column_values(stored.sort_by("id"), column)
+        assert actual_values == list_column_values(expected, column), column
+
+    lab.restore_backup("partitioned", new_name="restored")
+    for name in ("partitioned", "restored"):
+        description = lab.describe(name)
+        assert (description.partition_by, description.sort_by) == (["key"], ["id"])
+        # These filters read one partition each, so they need the hash of the stored release.
+        for key in range(7):
+            actual_ids = lab.read(name, where=f"key = {key}").read_all()["id"].to_pylist()
+            assert actual_ids == list(range(key, len(expected), 7))
+        assert_array_equals(lab, name, stored)
+        lab.refresh(name).wait(replicated=True)
+        assert_array_equals(lab, name, stored)
+    lab.drop("restored")
