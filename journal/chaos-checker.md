@@ -64,7 +64,7 @@ The checker does not time pulls. Outside client faults and periods without an et
 node, 8,354 `pull` calls had a p99 of 0.29 s, and 7 exceeded 2 s. That count includes errors and
 repeated IDs, many of them after the last fault, so it understates the latency of a new pull.
 
-[Guarantees](../docs/guarantees.md#results) lists what the run does not establish. Three more gaps:
+[The chaos runner's page](../chaos/README.md) lists what the run does not establish. Three more gaps:
 
 - Nothing checks that a node without a quorum answers "unavailable" within 2 s.
 - Outside the timed commands and the final reads, `DataUnavailableError` passes without a fault.

@@ -277,7 +277,7 @@ timed. Destroyed machines stayed down.
 | Receiver destroyed between 46 and 52% | 34.2 | 40.9 | 198 |
 | Both etcd leaders paused for 15 s at 25%, then the clusters partitioned for 15 s | 35.5 | 43.1 | 14 |
 
-The [history checker](../docs/guarantees.md#deployed-clusters)'s workload ran beside all four pulls. It found
+The [history checker](../chaos/README.md)'s workload ran beside all four pulls. It found
 no violation in 18,496 calls and 954 transfers, and both clusters then returned to 0 used bytes and 0
 pins.
 

@@ -56,7 +56,7 @@ def _register_provisioning_commands(commands: Commands) -> None:
     add("cluster")
     add("--hosts", type=parse_names, required=True, help="comma-separated, one for each node")
     add("--memory", type=parse_byte_count, required=True, help="memory budget of each node")
-    add("--nodes-per-host", type=int, default=1, help="two-core nodes, for Python with a GIL")
+    add("--nodes-per-host", type=int, default=1, help="several two-core nodes on each host")
     add("--preallocate", action="store_true", help="keep each budget resident, on dedicated hosts")
     add("--etcd-hosts", type=parse_names, default=[], help="default: SQLite, for one host only")
     add("--port", type=int, default=7400, help="control port; the next is the data port")
