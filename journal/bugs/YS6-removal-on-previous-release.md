@@ -5,6 +5,5 @@
 - **Cause:** HS1's fix added a required field to a response that is empty in 0.4.0.
 - **Fix:** `remaining_arrays` defaults to an empty list.
 - **Failed attempts:** None.
-- **Test:** `test_client_removes_node_of_previous_release` in
-  `tests/backup/test_absent_nodes.py`, with a 0.4.0 executable.
+- **Since 0.6.0:** Clients no longer support 0.4.0 clusters, so the default and its tests are deleted.
 - **Cost:** None.

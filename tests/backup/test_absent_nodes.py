@@ -4,11 +4,7 @@ import os
 import shutil
 
 import pytest
-from msgspec import msgpack
 
-from shardwire import InvalidRequestError
-from shardwire.cluster.messages import REMOVE_NODE, DrainProgress
-from shardwire.rpc.endpoint import Empty
 from tests.operations import test_operator_procedures
 from tests.operations.test_operator_procedures import assert_rows_equal, with_control
 from tests.support.platforms import capture_error, generate_random_table, requires_etcd, wait_until
@@ -108,34 +104,3 @@ def test_recovery_needs_no_force_after_store_recreation(create_cluster, has_trig
         cluster.replace_etcd_with_empty_member()
 
         assert client.recover_catalog().arrays == ["earlier", "later"]
-
-
-@with_control
-def test_client_removes_node_of_previous_release(create_cluster, has_trigger):
-    """YS6 (A2, U3): the client cannot decode the empty response of 0.4.0."""
-    previous = os.environ.get("SHARDWIRE_0_4_EXECUTABLE") or pytest.skip("0.4.0 is required")
-    cluster = create_cluster(2, executable=previous if has_trigger else EXECUTABLE)
-    cluster.stop_node(1)
-    cluster.wait_until_healthy()
-    with cluster.connect() as client:
-        errors = []
-
-        def attempt_removal():
-            errors.append(capture_error(lambda: client.remove_node(1)))
-            # 0.4.0 refuses until its failure detector has marked the node as dead.
-            if not has_trigger or "is running" not in str(errors[-1]):
-                return True
-            assert isinstance(errors[-1], InvalidRequestError)
-            assert len(client.get_status().nodes) == 2
-            return False
-
-        wait_until(attempt_removal, 20)
-
-        assert (errors[-1], len(client.get_status().nodes)) == (None, 1)
-
-
-def test_removal_response_of_previous_release_is_decoded():
-    """YS6 (U3), without an installation of 0.4.0."""
-    assert (
-        msgpack.decode(msgpack.encode(Empty()), type=REMOVE_NODE.response_type) == DrainProgress()
-    )

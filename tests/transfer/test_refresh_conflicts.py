@@ -2,13 +2,12 @@
 
 from unittest.mock import patch
 
-import msgspec
 import pyarrow as pa
 import pytest
 
 import shardwire
 from shardwire.rpc.protocol import decode_json, encode_json
-from shardwire.transfer.messages import GET_PULL, StoredPullRequest
+from shardwire.transfer.messages import GET_PULL, SliceSpec, StoredPullRequest
 
 CHANGES = {
     "append": lambda lab, name: lab.write(name, {"x": [9]}, mode="append"),
@@ -84,9 +83,10 @@ def test_refresh_counts_again_after_a_change_of_tzdata(tmp_path, monkeypatch):
         assert lab.refresh("slice").wait().row_count == 2
 
 
-def test_refresh_request_of_an_earlier_client_is_refused(lab, name):
-    with pytest.raises(shardwire.VersionMismatchError, match="needs a client"):
-        lab._session.control.call(GET_PULL, StoredPullRequest(name, None))
+def test_client_that_expects_a_bare_spec_cannot_refresh(lab, name):
+    reply = lab._session.control.call(GET_PULL, StoredPullRequest(name, None))
+    with pytest.raises(shardwire.InvalidRequestError, match="malformed SliceSpec"):
+        decode_json(encode_json(reply), SliceSpec)
 
 
 def test_refresh_on_an_earlier_cluster_is_refused(lab, name):
@@ -97,17 +97,6 @@ def test_refresh_on_an_earlier_cluster_is_refused(lab, name):
 
     with (
         patch.object(lab._session.control, "call", call_old_cluster),
-        pytest.raises(shardwire.VersionMismatchError, match="needs a cluster"),
+        pytest.raises(shardwire.InvalidRequestError, match="malformed StoredPull"),
     ):
         lab.refresh(name)
-
-
-def test_streamed_append_to_an_earlier_cluster_names_the_release(lab, name):
-    def call_old_cluster(endpoint, request):
-        decode_json(encode_json(request), msgspec.defstruct("Request", [("schema", bytes)]))
-
-    with (
-        patch.object(lab._session.control, "call", call_old_cluster),
-        pytest.raises(shardwire.VersionMismatchError, match="needs a cluster"),
-    ):
-        lab.write(name, iter([{"x": [1]}]), mode="append")

@@ -195,12 +195,9 @@ class TransferCommands:
             messages.StoredPullRequest,
             name=name,
             transfer_id=transfer_id,
-            sends_refreshed_spec=True,
             where=where,
         )
         base = self._session.control.call(messages.GET_PULL, query).spec
-        if base is None:
-            raise errors.VersionMismatchError("refresh needs a cluster of release 0.5.0 or later")
         where = base.where if query.where is None else query.where
         spec = msgspec.structs.replace(base, name=query.name, where=where, replace=True)
         _, stage_keys = build_subset(self._session, None, spec.subset.keys, None, 0, None)

@@ -36,7 +36,6 @@ from shardwire.errors import (
     InsufficientMemoryError,
     InvalidRequestError,
     ShardwireError,
-    VersionMismatchError,
 )
 from shardwire.limits import validate_name
 from shardwire.model.schema import deserialize_schema, serialize_schema
@@ -126,14 +125,7 @@ def check_write(
 ) -> messages.WritePlan:
     """Raise the refusals that do not depend on the data, before a stream is read for its schema."""
     schema = None if mode == "append" else serialize_schema(pa.schema({"unknown": pa.null()}))
-    try:
-        plan = _request_plan(session, name, schema, mode, replicas, if_version)
-    except InvalidRequestError as error:
-        if not str(error).endswith("got `null` - at `$.schema`"):
-            raise
-        raise VersionMismatchError(
-            "this append needs a cluster of release 0.5.0 or later"
-        ) from None
+    plan = _request_plan(session, name, schema, mode, replicas, if_version)
     with suppress(ShardwireError):
         session.abort_intent(plan.intent)
     return plan

@@ -89,8 +89,7 @@ class DrainRequest(NodeRequest, frozen=True):
 
 class DrainProgress(Struct, frozen=True):
     # Arrays with a version, current or pinned, that still has data on the node.
-    # Release 0.4.0 omits the field in its response to REMOVE_NODE.
-    remaining_arrays: list[str] = []
+    remaining_arrays: list[str]
     # After a removal: the members whose backup files could not be checked.
     unchecked_nodes: list[int] = []
 

@@ -150,15 +150,14 @@ class StoredPullRequest(Struct, frozen=True):
 
     name: str
     transfer_id: str | None
-    # False from a 0.4.0 client, whose refresh would discard concurrent changes.
-    sends_refreshed_spec: bool = False
     # The filter that the refresh will substitute.
     where: str | None = None
 
 
 class StoredPull(Struct, frozen=True):
-    # None from a 0.4.0 cluster, whose refresh would discard local changes.
-    spec: SliceSpec | None = None
+    """Not a bare SliceSpec, which a 0.4.0 program would refresh without `refreshed_spec`."""
+
+    spec: SliceSpec
 
 
 class TransferReference(Struct, frozen=True):

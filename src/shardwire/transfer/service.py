@@ -27,7 +27,6 @@ from shardwire.errors import (
     StaleEpochError,
     TransferConflictError,
     VersionChangedError,
-    VersionMismatchError,
 )
 from shardwire.limits import (
     MAX_PULL_COMMIT_BYTES,
@@ -140,8 +139,6 @@ class TransferService:
     ) -> SliceSpec:
         context, name = self._context, request.name
         await authorize_array(context, caller, "write", name)
-        if not request.sends_refreshed_spec:
-            raise VersionMismatchError("refresh needs a client of release 0.5.0 or later")
         if request.transfer_id is not None:
             validate_name("transfer", request.transfer_id)
             if record := await load_record(context.catalog, request.transfer_id):

@@ -12,7 +12,6 @@ from shardwire.concurrency.futures import ignore_exception
 from shardwire.context import ControlContext
 from shardwire.errors import (
     CatalogUnavailableError,
-    InvalidRequestError,
     NodeUnreachableError,
     OutcomeUnknownError,
     PermissionDeniedError,
@@ -98,11 +97,7 @@ class SourceClient:
 
     async def fetch_queue_position(self, pin_key: str) -> int:
         """Return 0 if the pin's turn has come, or it is gone. All queued pulls share one call."""
-        try:
-            return (await self._queue.fetch_result()).positions.get(pin_key, 0)
-        except (InvalidRequestError, VersionMismatchError):
-            # A source of release 0.4.0 reports a position only in reply to a renewal.
-            return 0
+        return (await self._queue.fetch_result()).positions.get(pin_key, 0)
 
     async def release_pin(self, request: UnpinRequest) -> None:
         await self._call_control(UNPIN_SNAPSHOT, request)
