@@ -10,8 +10,8 @@ import pytest
 from shardwire.errors import CorruptDataError
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.chunks import StreamHeader
-from shardwire.scan.fetch_pool import FetchPool
 from shardwire.scan.messages import Piece, RowRange
+from shardwire.scan.stream_scheduler import StreamScheduler
 from shardwire.transfer.receiver import pull_job
 from shardwire.transfer.receiver.messages import Fence, SliceSource, Stripe
 from shardwire.transfer.receiver.reception import Reception
@@ -37,7 +37,7 @@ def receiver(monkeypatch):
         sources=[SliceSource(None, 0, 10, (piece,))], addresses=[Mock(node=0)], suspects=()
     )
     context = Mock(store=Mock(list_objects=lambda intent_id: []))
-    reception = Reception(context, FetchPool(1), Mock(fence=Fence("intent", 1)), lambda: None)
+    reception = Reception(context, StreamScheduler(1), Mock(fence=Fence("intent", 1)), lambda: None)
     reception.ledger.load_stripes(stripes)
     job = pull_job.PullJob(reception, source, stripes)
     request = requests.get(timeout=60)
@@ -66,7 +66,7 @@ def test_a_deferral_between_the_outages_of_a_flapping_link_is_not_progress(recei
 
 def test_waits_after_an_outage_pause_the_stall_timer(receiver):
     reception, now = receiver.reception, time.monotonic() + 100
-    with reception.pool.lock:
+    with reception.stream_scheduler.lock:
         reception.progress_time = now
         for outage_end_time in (now + 2, now + 5):
             reception.record_silence("no response", outage_end_time - 1)

@@ -9,7 +9,7 @@ from shardwire.catalog import Catalog
 from shardwire.catalog.factory import create_backend
 from shardwire.config import CatalogConfig
 from shardwire.errors import CatalogUnavailableError, StaleEpochError
-from shardwire.scan.fetch_pool import FetchJob, FetchPool
+from shardwire.scan.stream_scheduler import FetchJob, StreamScheduler
 from shardwire.transfer import records
 from shardwire.transfer.coordinator import call_budget
 from shardwire.transfer.records import Checkpoint
@@ -74,14 +74,14 @@ def test_wait_for_a_thread_counts_only_until_the_last_response():
         def check_timers(self, is_queued):
             results.append(is_queued)
 
-    pool, results = FetchPool(1), []
-    running, queued = (RecordingJob(pool.get_link("mother")) for _ in range(2))
-    pool._add_steps(running, pool._thread_count)
-    pool._jobs[queued] = None
+    stream_scheduler, results = StreamScheduler(1), []
+    running, queued = (RecordingJob(stream_scheduler.get_link("mother")) for _ in range(2))
+    stream_scheduler._add_steps(running, stream_scheduler._thread_count)
+    stream_scheduler._jobs[queued] = None
     for _ in range(2):
-        pool.record_response(running)
-        pool._check_timers()
-        pool._check_timers()
+        stream_scheduler.record_response(running)
+        stream_scheduler._check_timers()
+        stream_scheduler._check_timers()
     assert results == [True, False, True, False]
 
 

@@ -19,9 +19,9 @@ from shardwire.manifest.storage import fetch_blocks
 from shardwire.rpc.data_client import CallHandle
 from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.scan.chunks import COALESCED_BYTES, ObjectRequest
-from shardwire.scan.fetch_pool import FetchJob, FetchPool, Step
 from shardwire.scan.holders import try_holders
 from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS, Landing, fetch_chunks, probe_link
+from shardwire.scan.stream_scheduler import FetchJob, Step, StreamScheduler
 from shardwire.store.sharing import Sharing
 
 # The result omits the objects that share no block.
@@ -56,8 +56,8 @@ _active_copies = _ActiveCopies()
 class Copier:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
-        # Transfers have their own pool, so a slow one does not delay repair.
-        self._pool = FetchPool(context.config.core_count)
+        # Transfers have their own scheduler, so a slow one does not delay repair.
+        self._stream_scheduler = StreamScheduler(context.config.core_count)
 
     def copy_objects(self, request: CopyRequest, lease: Lease) -> dict[str, str]:
         """Store the objects here under the request's intent. Return the causes of failures."""
@@ -82,8 +82,8 @@ class Copier:
         self, copies: Iterator[Copy], intent_id: str, is_cancelled: Callable[[], bool] = bool
     ) -> dict[str, str]:
         """Return why no source supplied an object, by object ID. Any other error ends the job."""
-        job = _CopyJob(self._context, self._pool, copies, intent_id, is_cancelled)
-        self._pool.add_job(job)
+        job = _CopyJob(self._context, self._stream_scheduler, copies, intent_id, is_cancelled)
+        self._stream_scheduler.add_job(job)
         return job.outcome.result()
 
 
@@ -91,15 +91,15 @@ class _CopyJob(FetchJob):
     def __init__(
         self,
         context: WorkerContext,
-        pool: FetchPool,
+        stream_scheduler: StreamScheduler,
         copies: Iterator[Copy],
         intent_id: str,
         is_cancelled: Callable[[], bool],
     ) -> None:
-        super().__init__(pool.get_link(context.config.cluster))
+        super().__init__(stream_scheduler.get_link(context.config.cluster))
         self.outcome: Future[dict[str, str]] = Future()
         self._context = context
-        self._pool = pool
+        self._stream_scheduler = stream_scheduler
         self._copies = copies
         self._intent_id = intent_id
         self._is_cancelled = is_cancelled
@@ -114,7 +114,7 @@ class _CopyJob(FetchJob):
             self.stream_count += 1
             return partial(self._copy_object, copy)
         if not self.stream_count:
-            self._pool.remove_job(self)
+            self._stream_scheduler.remove_job(self)
             if self._error is None:
                 self.outcome.set_result(self._failures)
             else:
@@ -133,7 +133,7 @@ class _CopyJob(FetchJob):
             self._failures[copy.object_id] = str(error)
         except Exception as error:
             self._error = error
-        with self._pool.lock:
+        with self._stream_scheduler.lock:
             self.stream_count -= 1
 
     def _fetch_from(self, copy: Copy, source: int) -> None:

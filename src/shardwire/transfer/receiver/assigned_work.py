@@ -9,7 +9,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from shardwire.context import WorkerContext
-from shardwire.scan.fetch_pool import FetchPool
+from shardwire.scan.stream_scheduler import StreamScheduler
 from shardwire.transfer.receiver.copy_job import CopyJob
 from shardwire.transfer.receiver.messages import Assignment, ReceiverStatus, SourceAccess
 from shardwire.transfer.receiver.pull_job import PullJob
@@ -20,8 +20,10 @@ _IDLE_SECONDS = 1.0
 
 
 class AssignedWork:
-    def __init__(self, context: WorkerContext, pool: FetchPool, assignment: Assignment) -> None:
-        self.reception = Reception(context, pool, assignment, self._report_job_end)
+    def __init__(
+        self, context: WorkerContext, stream_scheduler: StreamScheduler, assignment: Assignment
+    ) -> None:
+        self.reception = Reception(context, stream_scheduler, assignment, self._report_job_end)
         self.ledger = self.reception.ledger
         self.poll_time = time.monotonic()
         self._pull_jobs: list[PullJob] = []
@@ -55,7 +57,7 @@ class AssignedWork:
                 for s in assignment.stripes
                 if s.start in starts and not ledger.get_digest(s.start)
             ]
-            with self.reception.pool.lock:
+            with self.reception.stream_scheduler.lock:
                 self._job_end = Future()
             for is_grouped in (False, True):
                 if source and (stripes := [s for s in added if s.is_grouped == is_grouped]):
@@ -109,7 +111,7 @@ class AssignedWork:
         access, missing_rows = reception.assignment.source, {}
         if access and any(each.lost_row_count for each in access.sources):
             missing_rows = {start: ledger.list_missing_rows([start]) for start in stripes}
-        with reception.pool.lock:
+        with reception.stream_scheduler.lock:
             # Arriving bytes delay the stall timeout, so the status must show them.
             for job in filter(lambda job: job.is_running, self._pull_jobs):
                 for row, row_count, byte_count in job.list_arrivals():

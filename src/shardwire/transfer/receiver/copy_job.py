@@ -12,8 +12,8 @@ from shardwire.rpc.data_client import CallHandle
 from shardwire.scan.admission import SenderBusyError
 from shardwire.scan.chunk_reader import Chunk
 from shardwire.scan.chunks import MAX_STREAM_CHUNK_COUNT, ObjectRequest
-from shardwire.scan.fetch_pool import FetchJob, Step
 from shardwire.scan.receiving import Landing, fetch_chunks, probe_link
+from shardwire.scan.stream_scheduler import FetchJob, Step
 from shardwire.transfer.receiver.assembly import fetch_extents
 from shardwire.transfer.receiver.ledger import LedgerEntry, build_copy_entry
 from shardwire.transfer.receiver.messages import VerifiedStripe
@@ -41,10 +41,10 @@ class _StripeCopy:
 
 
 class CopyJob(FetchJob):
-    """The pool's lock guards all mutable state."""
+    """The stream scheduler's lock guards all mutable state."""
 
     def __init__(self, reception: Reception) -> None:
-        super().__init__(reception.pool.get_link(reception.context.config.cluster))
+        super().__init__(reception.stream_scheduler.get_link(reception.context.config.cluster))
         self.is_running = False
         self._reception = reception
         self._copies: dict[int, _StripeCopy] = {}
@@ -56,8 +56,8 @@ class CopyJob(FetchJob):
 
     def set_stripes(self, sources: Iterable[VerifiedStripe]) -> None:
         """Copy those of `sources` that the ledger lacks. Seal no more extents of other stripes."""
-        ledger, pool = self._reception.ledger, self._reception.pool
-        with ledger.lock, pool.lock:
+        ledger, stream_scheduler = self._reception.ledger, self._reception.stream_scheduler
+        with ledger.lock, stream_scheduler.lock:
             missing = {
                 s.stripe.start: s for s in sources if ledger.get_digest(s.stripe.start) != s.digest
             }
@@ -75,14 +75,14 @@ class CopyJob(FetchJob):
             self._copies = {s: _StripeCopy(each) for s, each in missing.items()} | self._copies
             self.is_running |= bool(missing)
         if missing:
-            pool.add_job(self)
+            stream_scheduler.add_job(self)
 
     def start_step(self, has_free_stream: bool) -> Step | None:
         now, counts = time.monotonic(), self._request_counts
         ready = [copy for copy in self._copies.values() if copy.has_step()]
         if not (ready or self.stream_count):
             self.is_running = False
-            self._reception.pool.remove_job(self)
+            self._reception.stream_scheduler.remove_job(self)
             self._reception.report_job_end()
             return None
         plan = self.link.plan
@@ -136,7 +136,7 @@ class CopyJob(FetchJob):
                 if handle.received_bytes > self._seen_bytes.get(handle, 0):
                     self._seen_bytes[handle] = handle.received_bytes
                     self._reception.serving_nodes.add(node)
-                    self._reception.pool.record_response(self)
+                    self._reception.stream_scheduler.record_response(self)
         self._reception.record_unsealed_bytes(self, byte_count)
 
     def _run_request(
@@ -150,7 +150,7 @@ class CopyJob(FetchJob):
                 self._list_extents(copy, node)
         except Exception as raised:
             error = raised
-        with reception.pool.lock:
+        with reception.stream_scheduler.lock:
             del copy.handles[handle]
             self._seen_bytes.pop(handle, None)
             del self._sealed_bytes[handle]
@@ -160,7 +160,7 @@ class CopyJob(FetchJob):
             self._request_counts[node] -= 1
             if error is None:
                 reception.serving_nodes.add(node)
-                reception.pool.record_response(self)
+                reception.stream_scheduler.record_response(self)
             if error is None or not self._is_current(copy):
                 return
             if isinstance(error, SenderBusyError):
@@ -203,7 +203,7 @@ class CopyJob(FetchJob):
                     reception.ledger.seal_chunks(*zip(*stored, strict=True))
                 for chunk in chunks:
                     del entries[chunk.index]
-            with reception.pool.lock:
+            with reception.stream_scheduler.lock:
                 self._sealed_bytes[handle] += wire_bytes
                 reception.record_seal()
 

@@ -127,7 +127,7 @@ class Ledger:
     def __init__(
         self, store: BlockStore, intent_id: str, node: int, is_plan_early: bool = False
     ) -> None:
-        # Taken before the fetch pool's lock, because a seal makes system calls.
+        # Taken before the stream scheduler's lock, because a seal makes system calls.
         self.lock = create_short_lock(is_reentrant=True)
         # These are replaced, not changed, so a reader needs no lock.
         self.statuses: dict[int, StripeStatus] = {}

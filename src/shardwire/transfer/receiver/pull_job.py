@@ -26,12 +26,12 @@ from shardwire.scan.chunk_reader import Chunk
 from shardwire.scan.chunks import ChunkRequest, StreamHeader
 from shardwire.scan.claims import ChunkClaims
 from shardwire.scan.fetch import list_pieces
-from shardwire.scan.fetch_pool import FetchJob, Step
 from shardwire.scan.link import MAX_CHUNK_SECONDS, StreamPlan
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, select_pieces, slice_pieces
 from shardwire.scan.receiving import Landing, fetch_chunks, probe_link
 from shardwire.scan.spans import list_run_starts, resolve_spans
+from shardwire.scan.stream_scheduler import FetchJob, Step
 from shardwire.store.lazy_allocation import LazyAllocation
 from shardwire.store.ranges import Range
 from shardwire.transfer.receiver.damaged_shards import (
@@ -100,17 +100,17 @@ class _StripeProgress:
 
 
 class PullJob(FetchJob):
-    """The pool's lock guards all mutable state. Either all of the stripes are grouped, or none."""
+    """The stream scheduler's lock guards all mutable state. All stripes are grouped, or none."""
 
     def __init__(
         self, reception: Reception, source: SourceAccess, stripes: Sequence[Stripe]
     ) -> None:
-        super().__init__(reception.pool.get_link(source.cluster))
+        super().__init__(reception.stream_scheduler.get_link(source.cluster))
         self.source = source
         self.stripes = stripes
         self.is_running = True
         self._reception = reception
-        self._pool = reception.pool
+        self._stream_scheduler = reception.stream_scheduler
         self._is_grouped = stripes[0].is_grouped
         self._addresses = {address.node: address for address in source.addresses}
         self._suspects = set(source.suspects)
@@ -129,16 +129,16 @@ class PullJob(FetchJob):
         self._streams: dict[object, _Stream] = {}
         self._progress = {stripe.start: _StripeProgress() for stripe in stripes}
         self._received_row_count = self._received_bytes = 0
-        self._pool.add_job(self)
+        self._stream_scheduler.add_job(self)
 
     def stop(self) -> None:
         """End the job. It seals nothing after this returns."""
-        with self._reception.ledger.lock, self._pool.lock:
+        with self._reception.ledger.lock, self._stream_scheduler.lock:
             self._end_job()
 
     def retain_stripes(self, starts: Collection[int]) -> None:
         """Seal no more rows of the other stripes."""
-        with self._reception.ledger.lock, self._pool.lock:
+        with self._reception.ledger.lock, self._stream_scheduler.lock:
             removed = [stripe for stripe in self.stripes if stripe.start not in starts]
             self.stripes = [stripe for stripe in self.stripes if stripe.start in starts]
             missing = [
@@ -203,9 +203,9 @@ class PullJob(FetchJob):
             if handle.heartbeat_time > activity.arrival_time:
                 activity.arrival_time = handle.heartbeat_time
                 reception.record_wait(now)
-                self._pool.record_response(self)
+                self._stream_scheduler.record_response(self)
             if handle.received_bytes > activity.received_bytes:
-                self._pool.record_response(self)
+                self._stream_scheduler.record_response(self)
             self._hedge_policy.record_bytes(activity, handle.received_bytes, now)
         reception.record_unsealed_bytes(self, sum(stream.unsealed_bytes for stream in streams))
         for stream in streams:
@@ -251,7 +251,7 @@ class PullJob(FetchJob):
     def _end_job(self) -> None:
         if self.is_running:
             self.is_running = False
-            self._pool.remove_job(self)
+            self._stream_scheduler.remove_job(self)
             for stream in self._streams.values():
                 stream.handle.abort()
             self._reception.report_job_end()
@@ -260,7 +260,7 @@ class PullJob(FetchJob):
         try:
             step()
         except ShardwireError as error:
-            with self._pool.lock:
+            with self._stream_scheduler.lock:
                 if self.is_running:
                     self._reception.record_fault(error)
                 self._steps.append(step)
@@ -318,7 +318,7 @@ class PullJob(FetchJob):
         if source.start not in self._intact_sources:
             list_shard = self._bind_listing(source, source.start)
             runs = self._intact_sources[source.start] = list_intact_runs(source, list_shard)
-            with self._pool.lock:
+            with self._stream_scheduler.lock:
                 self._reception.lost_rows[source.start] = list_omitted_rows(source, runs)
         return self._intact_sources[source.start]
 
@@ -362,7 +362,7 @@ class PullJob(FetchJob):
         self._add_pieces(start, pieces)
 
     def _add_pieces(self, start: int, pieces: tuple[Piece, ...]) -> None:
-        with self._pool.lock:
+        with self._stream_scheduler.lock:
             self._pieces[start] = pieces
             if all(self._pieces.values()):
                 self._steps.append(self._create_scheduler)
@@ -370,7 +370,7 @@ class PullJob(FetchJob):
     def _record_scan(self, is_progressing: bool) -> None:
         """A holder is counting the shard again, which is progress too."""
         self._require_needed()
-        self._pool.record_response(self)
+        self._stream_scheduler.record_response(self)
         if is_progressing:
             self._reception.progress_time = time.monotonic()
 
@@ -411,7 +411,7 @@ class PullJob(FetchJob):
             self._receive_chunks(scheduler, stream, fetches, plan)
         except Exception as raised:
             error = raised
-        with self._pool.lock:
+        with self._stream_scheduler.lock:
             now, start_time = time.monotonic(), stream.activity.start_time
             byte_count = stream.handle.received_bytes
             reception.resent_bytes += stream.unsealed_bytes
@@ -438,7 +438,9 @@ class PullJob(FetchJob):
             reception.evaluation_error = error
             return self._end_job()
         if isinstance(error, SenderBusyError):
-            scheduler.defer_fetch(fetch, now + self._pool.scale_delay(error.retry_seconds))
+            scheduler.defer_fetch(
+                fetch, now + self._stream_scheduler.scale_delay(error.retry_seconds)
+            )
             reception.fault = reception.fault or f"{prefix}{error}"
             return
         scheduler.fail_fetch(fetch, now)
@@ -526,13 +528,13 @@ class PullJob(FetchJob):
             chunks = [chunk for chunk in chunks if not stream.fetches[chunk.index].is_obsolete]
             if stored := [(c.allocation, c.description) for c in chunks if c.allocation]:
                 ledger.seal_chunks(*zip(*stored, strict=True))
-            with self._pool.lock:
+            with self._stream_scheduler.lock:
                 for chunk in chunks:
                     fetch = stream.fetches.pop(chunk.index)
                     self._complete_fetch(scheduler, fetch, chunk, plan.chunk_bytes)
                     self._record_chunk(chunk, fetch, stream)
                 if self._steps:
-                    self._pool.start_steps()
+                    self._stream_scheduler.start_steps()
 
     def _complete_fetch(
         self, scheduler: ChunkScheduler, fetch: Fetch, chunk: Chunk, chunk_bytes: int
@@ -570,7 +572,7 @@ class PullJob(FetchJob):
                 if progress is None or not self.is_running:
                     return
                 reception.ledger.seal_chunks([target.allocation], [entries])
-                with self._pool.lock:
+                with self._stream_scheduler.lock:
                     if isinstance(scheduler, GroupScheduler) and isinstance(merge, Group):
                         scheduler.close_group(merge)
                     progress.buffered_row_count -= entries[-1].stop - start
@@ -581,9 +583,9 @@ class PullJob(FetchJob):
         self, scheduler: ChunkScheduler, stream: _Stream, header: StreamHeader
     ) -> None:
         self.link.record_cap((header.bytes_per_second or math.inf) * len(self.source.sources))
-        with self._pool.lock:
+        with self._stream_scheduler.lock:
             now, limit_seconds = time.monotonic(), self._reception.times.limit_seconds
-            self._pool.record_response(self)
+            self._stream_scheduler.record_response(self)
             scheduler.record_load(stream.first, header.load, now)
             if header.throttle_seconds:
                 limit_seconds["cap"] += header.throttle_seconds

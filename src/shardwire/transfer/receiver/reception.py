@@ -15,8 +15,8 @@ from shardwire.errors import (
     InsufficientMemoryError,
     ShardwireError,
 )
-from shardwire.scan.fetch_pool import FetchPool
 from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS
+from shardwire.scan.stream_scheduler import StreamScheduler
 from shardwire.transfer.receiver.ledger import Ledger
 from shardwire.transfer.receiver.messages import Assignment
 from shardwire.transfer.receiver.stream_times import StreamTimes
@@ -25,17 +25,17 @@ logger = logging.getLogger(__name__)
 
 
 class Reception:
-    """The pool's lock guards the statistics, which outlive each job."""
+    """The stream scheduler's lock guards the statistics, which outlive each job."""
 
     def __init__(
         self,
         context: WorkerContext,
-        pool: FetchPool,
+        stream_scheduler: StreamScheduler,
         assignment: Assignment,
         report_job_end: Callable[[], None],
     ) -> None:
         self.context = context
-        self.pool = pool
+        self.stream_scheduler = stream_scheduler
         self.assignment = assignment
         self.report_job_end = report_job_end
         self.intent_id = assignment.fence.intent_id

@@ -15,7 +15,7 @@ from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.model.metadata import Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
-from shardwire.scan.fetch_pool import FetchPool
+from shardwire.scan.stream_scheduler import StreamScheduler
 from shardwire.transfer.receiver import messages
 from shardwire.transfer.receiver.assembly import assemble_shard, fetch_extent_page
 from shardwire.transfer.receiver.assigned_work import AssignedWork
@@ -38,8 +38,8 @@ _EXTENTS_PER_PAGE = 1024
 class Receiver:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
-        # One pool bounds the threads of all pulls and their copies.
-        self._pool = FetchPool(context.config.core_count)
+        # One scheduler bounds the threads of all pulls and their copies.
+        self._stream_scheduler = StreamScheduler(context.config.core_count)
         self._shuffle_pool = create_shuffle_pools(context)
         self._lock = create_short_lock()
         # By intent ID.
@@ -86,7 +86,7 @@ class Receiver:
                 work.stop()
                 work = None
             if work is None:
-                arguments = (self._context, self._pool, request)
+                arguments = (self._context, self._stream_scheduler, request)
                 work = (
                     ShuffleWork(*arguments, self._shuffle_pool)
                     if request.shuffle

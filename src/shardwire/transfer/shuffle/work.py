@@ -24,7 +24,7 @@ from shardwire.errors import CorruptDataError, DataUnavailableError, ShardwireEr
 from shardwire.maintenance.jobs import register_job
 from shardwire.model.metadata import Extent
 from shardwire.rpc.data_server import DataCall
-from shardwire.scan.fetch_pool import FetchPool
+from shardwire.scan.stream_scheduler import StreamScheduler
 from shardwire.store.lazy_allocation import LazyAllocation
 from shardwire.store.objects import Allocation
 from shardwire.store.ranges import RangeSet
@@ -86,13 +86,20 @@ class _Task(NamedTuple):
 
 class ShuffleWork(AssignedWork):
     def __init__(
-        self, context: WorkerContext, pool: FetchPool, assignment: Assignment, pools: ShufflePools
+        self,
+        context: WorkerContext,
+        stream_scheduler: StreamScheduler,
+        assignment: Assignment,
+        pools: ShufflePools,
     ) -> None:
-        super().__init__(context, pool, assignment)
+        super().__init__(context, stream_scheduler, assignment)
         self.ledger.report_seal = self._handle_seal
         self._context = context
         self._executor = pools.tasks
-        link, intent_id = pool.get_link(context.config.cluster), self.reception.intent_id
+        link, intent_id = (
+            stream_scheduler.get_link(context.config.cluster),
+            self.reception.intent_id,
+        )
         self._exchange = Exchange(context, self.ledger, intent_id, link, pools.fetches)
         self._queue = deque[_Task]()
         self._running: dict[_Task, FragmentFetch] = {}
@@ -110,7 +117,9 @@ class ShuffleWork(AssignedWork):
         with self.ledger.lock:
             self._replace_assignment(assignment)
             if assignment.source is not None:
-                self._exchange.source_link = self.reception.pool.get_link(assignment.source.cluster)
+                self._exchange.source_link = self.reception.stream_scheduler.get_link(
+                    assignment.source.cluster
+                )
             self._completion = Future()
             super().update_jobs(assignment)
             for start in self._get_tasks().surplus_starts:
@@ -235,7 +244,7 @@ class ShuffleWork(AssignedWork):
             if fetch.is_aborted:
                 return self._queue_tasks()
             self._has_failed = error is not None
-            with reception.pool.lock:
+            with reception.stream_scheduler.lock:
                 if error is None:
                     reception.record_seal()
                 else:

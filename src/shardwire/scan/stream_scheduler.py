@@ -1,4 +1,4 @@
-"""Runs a node's chunk requests on a bounded number of threads, however many jobs it has."""
+"""Shares a bounded number of threads and streams among clusters, then among their jobs."""
 
 import random
 import threading
@@ -21,7 +21,7 @@ Step = Callable[[], None]
 
 
 class FetchJob(ABC):
-    """A source of steps. The pool calls these methods with its lock held."""
+    """A source of steps. The scheduler calls these methods with its lock held."""
 
     def __init__(self, link: Link) -> None:
         self.link = link
@@ -36,8 +36,8 @@ class FetchJob(ABC):
         """Called periodically. `is_queued`: the job lacks a thread, and its cluster answers."""
 
 
-class FetchPool:
-    """`lock` guards the pool and the state of its jobs."""
+class StreamScheduler:
+    """`lock` guards the scheduler and the state of its jobs."""
 
     def __init__(self, core_count: int) -> None:
         self.lock = create_short_lock()
