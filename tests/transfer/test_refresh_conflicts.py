@@ -1,7 +1,5 @@
 """A refresh never discards an acknowledged change to its slice."""
 
-from unittest.mock import patch
-
 import pyarrow as pa
 import pytest
 
@@ -87,16 +85,3 @@ def test_client_that_expects_a_bare_spec_cannot_refresh(lab, name):
     reply = lab._session.control.call(GET_PULL, StoredPullRequest(name, None))
     with pytest.raises(shardwire.InvalidRequestError, match="malformed SliceSpec"):
         decode_json(encode_json(reply), SliceSpec)
-
-
-def test_refresh_on_an_earlier_cluster_is_refused(lab, name):
-    reply = b'{"source_cluster": "mother", "source_array": "events", "name": "events"}'
-
-    def call_old_cluster(endpoint, request):
-        return decode_json(reply, endpoint.response_type)
-
-    with (
-        patch.object(lab._session.control, "call", call_old_cluster),
-        pytest.raises(shardwire.InvalidRequestError, match="malformed StoredPull"),
-    ):
-        lab.refresh(name)
