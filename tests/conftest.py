@@ -16,6 +16,9 @@ import shardwire
 from shardwire.local import fork_server
 from tests.template_process import ForkedServer
 
+pytest_plugins = ["tests.support.disks"]
+pytest.register_assert_rewrite("tests.support")
+
 IDLE_CORE_COUNT = 5
 _CONTROL_ID = re.compile(r"(^|[-_])control($|-)")
 _CLUSTER_START = re.compile(r"LocalPlatform\(|\b(start|create)_\w*(platform|cluster)")
@@ -35,6 +38,7 @@ def pytest_addoption(parser):
 
 
 def pytest_configure(config):
+    config.addinivalue_line("markers", "clusters(**node_counts): sizes a module's `platform`")
     config.addinivalue_line("markers", "requires_root: creates network namespaces")
     config.addinivalue_line(
         "markers", "exclusive: saturates two cores, so scripts/test runs it alone"
@@ -122,9 +126,10 @@ def spread_small_arrays():
 
 
 @pytest.fixture(scope="module")
-def platform():
+def platform(request):
     """Shared within a module only, because idle nodes cost CPU. Fault tests start their own."""
-    with shardwire.LocalPlatform({"mother": 5, "lab": 3}) as platform:
+    marker = request.node.get_closest_marker("clusters")
+    with shardwire.LocalPlatform(marker.kwargs if marker else {"mother": 5, "lab": 3}) as platform:
         yield platform
 
 
@@ -136,6 +141,23 @@ def mother(platform):
 @pytest.fixture(scope="module")
 def lab(platform):
     return platform.connect("lab")
+
+
+@pytest.fixture
+def client(platform, monkeypatch):
+    """A client of "lab". Commands and scripts that the test starts use the same profile."""
+    monkeypatch.setenv("SHARDWIRE_PROFILE", str(platform.get_profile_path("lab")))
+    with shardwire.connect() as client:
+        yield client
+
+
+@pytest.fixture
+def create_cluster(tmp_path):
+    # That module imports psutil, which the free-threaded environment lacks.
+    from tests.support.deployments import manage_clusters
+
+    with manage_clusters(tmp_path) as create_cluster:
+        yield create_cluster
 
 
 @pytest.fixture

@@ -7,5 +7,5 @@
 - **Fix:** The secret that the catalog records wins that tie: at admission, in the failure detector and
   in `recover`.
 - **Failed attempts:** None.
-- **Test:** `tests/operations/test_drains_and_secrets.py`.
+- **Test:** `tests/operations/test_other_secret.py`.
 - **Cost:** A heartbeat that finds another release reads the catalog.

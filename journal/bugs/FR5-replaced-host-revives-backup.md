@@ -6,6 +6,6 @@
   its node ID.
 - **Fix:** Every deletion is recorded. A deleted backup that returns is never the default, and does
   not count toward `keep`. Its `version` still restores it.
-- **Test:** `tests/backup/test_returned_backups.py`.
+- **Test:** `tests/backup/test_retention.py`.
 - **Cost:** Every array with a deleted backup has the key `deleted-backups/ARRAY`. A deleted backup
   that an operator copies back needs `version`.

@@ -8,5 +8,5 @@
 - **Fix:** After such a rejection, it probes the other seeds at once, and continues with the first
   that accepts its certificate. A missing grant still fails without a probe.
 - **Failed attempts:** None.
-- **Test:** `tests/operations/test_missed_trust_reload.py`.
+- **Test:** `tests/operations/test_credentials.py`.
 - **Cost:** If no source node trusts the destination, the error takes up to 15 more calls and 1 s.

@@ -9,5 +9,5 @@
 - **Fix:** Other nodes save those copies. If too few failure domains are up, the backup succeeds and
   verification reports the missing copies.
 - **Tests:** `test_verify_reports_copies_of_node_that_was_down` in
-  `tests/operations/test_operator_procedures.py`. Variants are in `tests/backup/test_copies.py`.
+  `tests/backup/test_verification.py`. Variants are in `tests/backup/test_copies.py`.
 - **Cost:** The remaining nodes' disks take the stopped node's share of the backup.

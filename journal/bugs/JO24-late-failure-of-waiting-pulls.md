@@ -11,7 +11,7 @@
   whole node. Beyond 32 streaming pulls, receivers that get no bytes are polled less often.
 - **Failed attempts:** Limiting all retries to 100 a second, with no other change.
 - **Test:** `tests/transfer/test_shared_load.py`, and
-  `tests/overload/test_time_limits.py::test_pulls_that_wait_for_a_slot_fail_within_stall_timeout`.
+  `tests/transfer/test_stall_timeouts.py::test_pulls_that_wait_for_a_slot_fail_within_stall_timeout`.
 - **Cost:** A checkpoint can wait 0.1 s for others. With hundreds of streaming pulls, the status and
   the commit of one can be up to 4 s later.
 

@@ -9,7 +9,7 @@
   never deletes it, and prefers its own. One owner for the whole directory was rejected: a
   replacement cluster could not back up until an operator acts.
 - **Tests:** `test_cluster_of_same_name_cannot_delete_backups` in
-  `tests/operations/test_operator_tools.py`. Variants are in `tests/backup/test_copies.py`.
+  `tests/backup/test_retention.py`. Variants are in `tests/backup/test_copies.py`.
 - **Cost:** Each backup directory gains an empty `owner-*` directory. A replacement cluster deletes
   its predecessor's backups only after an operator has removed those. Backups from 0.4.0 and earlier
   have no marker: see FS6.

@@ -5,5 +5,5 @@
 - **Cause:** Omitted options meant no limit.
 - **Fix:** The command needs a limit or `--clear`.
 - **Tests:** `test_outbound_limit_without_options_keeps_limits` in
-  `tests/operations/test_operator_tools.py`.
+  `tests/operations/test_node_commands.py`.
 - **Cost:** Scripts that clear the limits must pass `--clear`.

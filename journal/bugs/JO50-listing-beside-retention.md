@@ -6,5 +6,5 @@
 - **Fix:** A deletion removes all records before any file. So a listing reads the records again
   before it reports an error, and omits a backup that is gone.
 - **Tests:** `test_listing_beside_retention_shows_no_error` in
-  `tests/operations/test_operator_procedures.py`.
+  `tests/backup/test_retention.py`.
 - **Cost:** One more directory listing for each backup with an error.

@@ -9,6 +9,6 @@
   backup calls. Unless the node is known to share the others' directory, it needs the node's answer,
   and fails with its ID after 20 s.
 - **Tests:** `test_drain_of_briefly_paused_node_copies_its_backup_files` in
-  `tests/operations/test_operator_tools.py`. Variants are in `tests/backup/test_copies.py`.
+  `tests/backup/test_drains.py`. Variants are in `tests/backup/test_copies.py`.
 - **Cost:** A dead node with its own directory cannot be drained while backups exist; `remove-node`
   still works. Each backup directory gains an empty `node-N` directory for each node that uses it.

@@ -9,6 +9,6 @@
   members that are not draining. It checks their files' contents, because the draining node may have
   the only intact copy.
 - **Tests:** `test_backup_survives_loss_of_one_host_after_drain` in
-  `tests/operations/test_operator_tools.py`. Variants are in `tests/backup/test_copies.py`.
+  `tests/backup/test_drains.py`. Variants are in `tests/backup/test_copies.py`.
 - **Cost:** With a directory on each node, a drain reads every copy of the node's files once for
   each backup (not measured).

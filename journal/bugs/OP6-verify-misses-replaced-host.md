@@ -6,6 +6,6 @@
 - **Fix:** Verification requires `replicas` failure domains for each file and for the record,
   limited only by the cluster's domain count.
 - **Tests:** `test_verify_reports_copies_lost_with_replaced_host` in
-  `tests/operations/test_operator_tools.py`.
+  `tests/backup/test_verification.py`.
 - **Cost:** Verification fails as unavailable, and names the node, while needed copies are on a node
   that is down.

@@ -7,5 +7,5 @@
 - **Fix:** A node with a disk error counts as one without an answer. Listings and restores use the
   other copies. Calls that need the node name it and the error.
 - **Tests:** `test_restore_uses_other_copies_if_one_backup_directory_fails` in
-  `tests/operations/test_operator_tools.py`. Variants are in `tests/backup/test_copies.py`.
+  `tests/backup/test_verification.py`. Variants are in `tests/backup/test_copies.py`.
 - **Cost:** None.

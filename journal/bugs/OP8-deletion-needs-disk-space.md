@@ -7,5 +7,5 @@
 - **Fix:** A deletion writes no lists. Its check reports the shards whose copies the backup's own
   lists do not cover, and each node keeps the files in those shards' manifests.
 - **Tests:** `test_delete_on_full_disks_succeeds_after_drain` in
-  `tests/operations/test_operator_tools.py`.
+  `tests/backup/test_retention.py`.
 - **Cost:** That of RE14.

@@ -6,5 +6,5 @@
 - **Cause:** Every deletion reset the catalog's newest ID to that of a backup that it had found.
 - **Fix:** Only a call that selects the newest backup, by `version` or `keep=0`, lowers the ID.
 - **Tests:** `test_retention_remembers_missing_newest_backup` in
-  `tests/backup/test_failover.py`.
+  `tests/backup/test_retention.py`.
 - **Cost:** None.

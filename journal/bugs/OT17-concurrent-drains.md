@@ -6,5 +6,5 @@
   skipped the backup.
 - **Fix:** That of OP3: a drain checks every backup, under its array's lock.
 - **Test:** `test_concurrent_drains_of_one_host_keep_backup` in
-  `tests/backup/test_copies_during_drains.py`.
+  `tests/backup/test_drains.py`.
 - **Cost:** That of OP3.

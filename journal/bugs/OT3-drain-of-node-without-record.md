@@ -6,5 +6,5 @@
 - **Cause:** The drain selected backups by the node's records.
 - **Fix:** That of OP3: the drain checks every backup.
 - **Tests:** `test_drain_copies_files_of_node_with_damaged_record` in
-  `tests/backup/test_failover.py`.
+  `tests/backup/test_drains.py`.
 - **Cost:** That of OP3.

@@ -8,5 +8,5 @@
   that deleted it. A record that only other nodes have counts as an incomplete backup. One that an
   operator copies back to those nodes is listed again.
 - **Tests:** `test_deleted_backup_stays_deleted_after_node_is_added_again` in
-  `tests/backup/test_failover.py`.
+  `tests/backup/test_retention.py`.
 - **Cost:** A new catalog key, `deleted-backups/ARRAY`, with the newest 256 deleted IDs.

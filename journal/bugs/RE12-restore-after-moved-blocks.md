@@ -9,7 +9,7 @@
   other nodes for them. A node that has the blocks keeps the extent, and reads another node's file
   if it has none.
 - **Tests:** `test_restore_shares_blocks_that_have_moved` in
-  `tests/operations/test_operator_procedures.py`, and
+  `tests/backup/test_restore_placement.py`, and
   `test_restore_shares_blocks_that_moved_while_the_members_stayed` in `tests/backup/test_faults.py`.
 - **Cost:** Up to four more rounds of small requests for each shard (not measured), and the new
   endpoint `backups.find_bases`.

@@ -8,5 +8,5 @@
 - **Fix:** `--rotated` keeps the entry's addresses, a repeated `trust` only adds to them, and
   `add-node` updates `cluster.toml`.
 - **Tests:** `test_rotation_keeps_updated_peer_addresses` in
-  `tests/operations/test_operator_procedures.py`, and `tests/cli/test_provisioning.py`.
+  `tests/operations/test_credentials.py`, and `tests/cli/test_provisioning.py`.
 - **Cost:** `trust` never removes an address of the same cluster.

@@ -8,5 +8,5 @@
 - **Fix:** A deletion writes no lists. Its check reports the shards whose copies the backup's own
   lists do not cover, and each node keeps the files in those shards' manifests.
 - **Tests:** `test_retention_works_after_two_replaced_hosts` in
-  `tests/operations/test_operator_procedures.py`. Variants are in `tests/backup/test_copies.py`.
+  `tests/backup/test_retention.py`. Variants are in `tests/backup/test_copies.py`.
 - **Cost:** Each node with its own directory reads those manifests during a deletion (not measured).

@@ -11,6 +11,6 @@
   keeps the newest backup with all copies if none of the newest `keep` has them.
 - **Tests:** `test_retention_keeps_both_copies_of_unchanged_array` and
   `test_damaged_backup_does_not_hide_intact_one_of_same_version` in
-  `tests/operations/test_operator_procedures.py`. Variants are in `tests/backup/test_copies.py`.
+  `tests/backup/test_retention.py`. Variants are in `tests/backup/test_copies.py`.
 - **Cost:** A deletion reads a whole backup before it drops an earlier one of the same version with
   other files (not measured). One backup more than `keep` can stay.

@@ -7,5 +7,5 @@
   fails with those errors if a file or a record would keep too few copies, or may exist only on a
   node without an answer.
 - **Tests:** `test_drain_copies_backups_if_new_node_has_no_backup_directory` in
-  `tests/operations/test_operator_procedures.py`. Variants are in `tests/backup/test_copies.py`.
+  `tests/backup/test_drains.py`. Variants are in `tests/backup/test_copies.py`.
 - **Cost:** A drain can now fail until `backup_directory` is set again.

@@ -8,5 +8,5 @@
   on other nodes, with the code of a drain. Waiting for replication was rejected, because that can
   retry indefinitely.
 - **Tests:** `test_backup_of_committed_pull_has_two_copies` in
-  `tests/operations/test_operator_procedures.py`.
+  `tests/backup/test_verification.py`.
 - **Cost:** Each backup reads every file's header once more (not measured).

@@ -7,5 +7,5 @@
   although no outage made the source repeat it.
 - **Fix:** Receiver outages count only once the pull has a plan.
 - **Test:**
-  `tests/overload/test_time_limits.py::test_count_survives_short_pauses_of_three_destination_nodes`.
+  `tests/transfer/test_stall_timeouts.py::test_count_survives_short_pauses_of_three_destination_nodes`.
 - **Cost:** None.

@@ -7,5 +7,5 @@
 - **Fix:** The wait counts only if that cluster has sent something within a second. The last pull
   failed after 11.9 s.
 - **Test:**
-  `tests/overload/test_time_limits.py::test_many_streaming_pulls_fail_within_stall_timeout`.
+  `tests/transfer/test_stall_timeouts.py::test_many_streaming_pulls_fail_within_stall_timeout`.
 - **Cost:** None.

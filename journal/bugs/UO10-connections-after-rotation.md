@@ -7,5 +7,5 @@
   the removed CA had verified.
 - **Fix:** A connection is reused only with the TLS context that opened it.
 - **Failed attempts:** None.
-- **Test:** `tests/operations/test_missed_rotation.py`.
+- **Test:** `tests/operations/test_credentials.py`.
 - **Cost:** After a reload, a node's calls open new connections. Running calls continue.

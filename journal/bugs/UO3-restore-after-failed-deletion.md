@@ -6,6 +6,6 @@
 - **Cause:** The fix of FR5 recorded the new default before any record was removed.
 - **Fix:** The default changes only after all nodes have removed the records.
 - **Failed attempts:** None.
-- **Test:** `tests/backup/test_failed_deletion.py`.
+- **Test:** `tests/backup/test_retention.py`.
 - **Cost:** One more catalog write. After a crash between the two steps, a restore needs `version`
   until the deletion is repeated.

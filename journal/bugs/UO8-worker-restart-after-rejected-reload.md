@@ -6,5 +6,5 @@
 - **Cause:** A new worker read the credential files again.
 - **Fix:** The control process passes it the certificates, key and secret that it last accepted.
 - **Failed attempts:** None.
-- **Test:** `tests/operations/test_rejected_reload.py`.
+- **Test:** `tests/operations/test_credentials.py`.
 - **Cost:** None measured.

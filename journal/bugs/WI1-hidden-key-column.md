@@ -5,7 +5,7 @@
 - **Cause:** A pandas range survives the selection of columns.
 - **Fix in 0.5.0:** UL2's fix is undone.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_pandas_labels.py`.
+- **Test:** `tests/files/test_pandas_round_trip.py`.
 - **Cost:** See UL2.
 - **Since 0.6.0:** The `range_index` option replaces this inference. The cases are now in
   `tests/arrays/test_range_index.py`. See [ambiguous input](../ambiguous-input.md).

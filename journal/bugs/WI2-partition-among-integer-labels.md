@@ -5,5 +5,5 @@
 - **Cause:** Since UL6's fix, an export says that all labels are integers.
 - **Fix:** A partition column that the metadata lacks makes the labels text.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_pandas_labels.py`.
+- **Test:** `tests/files/test_pandas_round_trip.py`.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** UL6's fix dropped all levels if one was not restored exactly.
 - **Fix:** Levels that are equal as text are kept too.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_pandas_labels.py`.
+- **Test:** `tests/files/test_pandas_round_trip.py`.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** The column's pandas type was reset.
 - **Fix:** It is kept if both types are integers.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_pandas_labels.py`.
+- **Test:** `tests/files/test_pandas_round_trip.py`.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** UL4's fix aligned only tables and later chunks.
 - **Fix:** The first chunk is aligned with the array too.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_pandas_labels.py`.
+- **Test:** `tests/files/test_pandas_round_trip.py`.
 - **Cost:** None.

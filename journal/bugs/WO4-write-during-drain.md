@@ -7,5 +7,5 @@
 - **Fix:** A draining worker refuses new extents, and lists its store only once it does. If the holders
   fail, the writer asks the other members. Another node takes the shard of a removed owner.
 - **Failed attempts:** None.
-- **Tests:** `tests/operations/test_drains_and_secrets.py`, `tests/maintenance/test_writes_during_drain.py`.
+- **Tests:** `tests/maintenance/test_drain_staged_rows.py`, `tests/maintenance/test_writes_during_drain.py`.
 - **Cost:** Two reads of the worker's member view for each extent.

@@ -5,5 +5,5 @@
 - **Cause:** The commit searched other nodes only while every holder was draining or removed.
 - **Fix:** It also searches if the holders are unreachable or have lost their memory.
 - **Failed attempts:** None.
-- **Tests:** `tests/operations/test_drains_and_secrets.py`, `tests/maintenance/test_writes_during_drain.py`.
+- **Tests:** `tests/maintenance/test_drain_staged_rows.py`, `tests/maintenance/test_writes_during_drain.py`.
 - **Cost:** A commit whose rows are lost asks every live node before it fails.

@@ -5,5 +5,5 @@
 - **Cause:** That node's vote counts for the old secret, and the secrets' random IDs broke the tie.
 - **Fix:** Between equal releases, the answering nodes break the tie.
 - **Failed attempts:** None.
-- **Test:** `tests/operations/test_drains_and_secrets.py`.
+- **Test:** `tests/operations/test_other_secret.py`.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** UC1's fix made any failure after 3 s final.
 - **Fix:** A refusal for memory proves that the link works, so it is never final.
 - **Failed attempts:** None.
-- **Test:** `tests/transfer/test_retained_slices.py`.
+- **Test:** `tests/transfer/test_key_forwarding.py`.
 - **Cost:** None.

@@ -12,7 +12,7 @@
   was already stale.
 - **Open in 0.5.0:** A range that stays metadata is lost by a delete, or by an append without a different range.
   Keeping it would need a new column in every stored extent, and refusing would block all changes.
-- **Tests:** `tests/files/test_dates_and_partitions.py`. Two cases of `begin_write` expected the labels to be
+- **Tests:** `tests/arrays/test_range_index.py`. Two cases of `begin_write` expected the labels to be
   stored or dropped, and now require the refusal. `test_metadata_range_survives_a_delete` is expected to fail.
 - **Cost:** Those refusals. A labelled stream is refused if its rows do not match its range.
 - **Since 0.6.0:** No write stores a range, and a change that would lose a stored one is refused.

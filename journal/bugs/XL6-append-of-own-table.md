@@ -6,7 +6,7 @@
 - **Cause:** Those paths never added the column.
 - **Fix in 0.5.0:** They share the code of `write`.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_dates_and_partitions.py`.
+- **Test:** `tests/arrays/test_range_index.py`.
 - **Cost:** `[table, table]` stays refused: its batches equal those of two different tables after
   `concat_tables`.
 - **Since 0.6.0:** The `range_index` option replaces this inference. The cases are now in

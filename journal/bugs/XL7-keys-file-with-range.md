@@ -6,7 +6,7 @@
 - **Fix in 0.5.0:** No other result is right for every such file: it equals that of `frame.to_parquet`, whose
   index is a key. The command now names the index in a warning.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_dates_and_partitions.py`.
+- **Test:** `tests/files/test_pandas_ranges.py`.
 - **Cost:** None.
 - **Since 0.6.0:** `--range-index` chooses, and a range that does not match the rows is refused. A
   matching one still counts as a key by default, with the warning. The cases are now in

@@ -5,5 +5,5 @@
 - **Cause:** Python's `strptime` wraps it.
 - **Fix:** It is refused.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_dates_and_partitions.py`.
+- **Test:** `tests/files/test_csv_loads.py`.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** The grammar refused every unit name after an interval.
 - **Fix:** After a separate unit, a word that ends the output is an alias.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_dates_and_partitions.py`.
+- **Test:** `tests/query/test_syntax.py`.
 - **Cost:** None.

@@ -6,7 +6,7 @@
 - **Cause:** The array got an index column that parts without their own range cannot supply.
 - **Fix in 0.5.0:** A new array gets that column only from rows.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_dates_and_partitions.py`.
+- **Test:** `tests/arrays/test_range_index.py`.
 - **Cost:** Part of XL5 is open again.
 - **Since 0.6.0:** The `range_index` option replaces this inference. The cases are now in
   `tests/arrays/test_range_index.py`. See [ambiguous input](../ambiguous-input.md).

@@ -5,5 +5,5 @@
 - **Cause:** XL3's fix read the wrong field of the metadata.
 - **Fix:** It reads `numpy_type`.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_dates_and_partitions.py`.
+- **Test:** `tests/files/test_pandas_round_trip.py`.
 - **Cost:** None.

@@ -5,5 +5,5 @@
 - **Cause:** XL8's check also replaced the digits of the year.
 - **Fix:** It requires that day 365 is December 31.
 - **Failed attempts:** None.
-- **Test:** `tests/files/test_dates_and_partitions.py`.
+- **Test:** `tests/files/test_csv_loads.py`.
 - **Cost:** None.

@@ -7,5 +7,5 @@
 - **Fix:** XO3's second fix changes only the holders.
 - **Failed attempts:** None.
 - **Test:** `test_restore_keeps_shard_boundaries_while_node_is_down` in
-  `tests/backup/test_absent_nodes.py`.
+  `tests/backup/test_restore_placement.py`.
 - **Cost:** See XO3.

@@ -11,5 +11,5 @@
   repeats it automatically, because the copy holds each array's backup lock.
 - **Failed attempts:** None.
 - **Tests:** `test_repeated_removal_copies_files_of_returned_node` in
-  `tests/backup/test_absent_nodes.py`, and `tests/backup/test_node_removal.py`.
+  `tests/backup/test_drains.py`, and `tests/backup/test_node_removal.py`.
 - **Cost:** One empty catalog key for each node ID that was removed without a drain.

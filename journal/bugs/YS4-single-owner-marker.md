@@ -7,5 +7,5 @@
 - **Fix:** The node saves each audited ID in the catalog before it writes the marker.
 - **Failed attempts:** None.
 - **Test:** `test_retention_deletes_earlier_backups_after_node_loss` in
-  `tests/backup/test_absent_nodes.py`, with a 0.4.0 executable.
+  `tests/backup/test_retention.py`, with a 0.4.0 executable.
 - **Cost:** One permanent catalog key, `audited-backups/ARRAY/ID`, for each such backup.

@@ -7,5 +7,5 @@
 - **Fix:** A missing marker directory is no gap. The next append writes the marker again.
 - **Failed attempts:** None.
 - **Test:** `test_recovery_needs_no_force_after_store_recreation` in
-  `tests/backup/test_absent_nodes.py`.
+  `tests/operations/test_recovery.py`.
 - **Cost:** Until that append, truncation of the segment by another program is not detected.

@@ -10,7 +10,7 @@
   the copies keep their saved holders.
 - **Failed attempts:** Comparing only the nodes that reported their usage failed 1 of 5 runs. Its
   layout was that of a plan without one node of the large domain.
-- **Tests:** `tests/backup/test_restore_replicas.py`, `tests/backup/test_balance.py`.
+- **Tests:** `tests/backup/test_restore_capacity.py`, `tests/backup/test_balance.py`.
 - **Cost:** Such a restore can leave the small domains emptier than the mean.
 - **Limit:** A new catalog lists no other arrays, so a restore assumes that they have two replicas.
 - **Recurrence:** The other arrays' `replicas` came from the collection loop's records, which are empty

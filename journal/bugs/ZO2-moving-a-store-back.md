@@ -7,5 +7,5 @@
 - **Fix:** That copy waits for the directory. Only the store recreates it, and only if its files
   were deleted. A worker that restarts meanwhile still creates an empty store there.
 - **Failed attempts:** None.
-- **Tests:** `tests/backup/test_restore_replicas.py`, `tests/catalog/test_state_files.py`.
+- **Tests:** `tests/operations/test_renamed_store.py`, `tests/catalog/test_state_files.py`.
 - **Cost:** None.

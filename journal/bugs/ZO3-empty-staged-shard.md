@@ -5,7 +5,7 @@
 - **Cause:** Since XL4's fix, such a shard reported its schema's whole range.
 - **Fix in 0.5.0:** It reports none.
 - **Failed attempts:** None.
-- **Test:** `tests/backup/test_restore_replicas.py`.
+- **Test:** `tests/arrays/test_range_index.py`.
 - **Cost:** None.
 - **Since 0.6.0:** The `range_index` option replaces this inference. The cases are now in
   `tests/arrays/test_range_index.py`. See [ambiguous input](../ambiguous-input.md).

@@ -6,7 +6,7 @@
 - **Cause:** A slice keeps the whole table's range, so its labels are unknown.
 - **Fix in 0.5.0:** None. The error says to write the index as a column.
 - **Failed attempts:** None.
-- **Test:** `tests/backup/test_restore_replicas.py`.
+- **Test:** `tests/arrays/test_range_index.py`.
 - **Cost:** None.
 - **Since 0.6.0:** The first table is refused too without `range_index`, so `"drop"` or
   `preserve_index=True` applies to it and its slices alike. The cases are now in

@@ -1,49 +1,11 @@
-"""Calls whose caller has gone, or was forked away."""
+"""Forks while another thread imports a module."""
 
 import subprocess
 import sys
-import time
 
 import pytest
 
-import shardwire
-
-
-def test_failed_deletion_keeps_a_later_backup():
-    """BL4 (A2, K1)."""
-    with shardwire.LocalPlatform({"lab": 2}, catalog="etcd") as platform:
-        client, catalog = platform.connect("lab"), platform.get_catalog("lab")
-        expected = set()
-        for name in ("a", "b", "c"):
-            client.write(name, {"x": [1]})
-            old_version = client.create_backup(name).version
-            client.write(name, {"x": [2]}, mode="replace")
-            leader = catalog.find_leader()
-            followers = [member for member in catalog.members if member is not leader]
-            for member in followers:
-                member.pause()
-            with pytest.raises(shardwire.ShardwireError) as raised:
-                platform.connect("lab", timeout=10).delete_backups(name, keep=0)
-            if raised.type is not shardwire.OutcomeUnknownError:
-                expected.add((name, old_version))
-            for member in followers:
-                member.resume()
-            expected.add((name, create_backup_after_outage(client, name).version))
-        time.sleep(6)
-
-        assert expected <= {(each.name, each.version) for each in client.list_backups()}
-
-
-def create_backup_after_outage(client, name):
-    deadline = time.monotonic() + 60
-    while True:
-        try:
-            return client.create_backup(name)
-        except (shardwire.DataUnavailableError, shardwire.OutcomeUnknownError):
-            assert time.monotonic() < deadline
-
-
-FORK_SCRIPT = """
+FORK_DURING_IMPORT_SCRIPT = """
 import os, signal, sys, threading
 import shardwire
 
@@ -83,7 +45,13 @@ os.wait()
 def test_child_of_an_importing_process_does_not_hang(platform, lab, array_name, module, expected):
     """BL5, DL3 (C1)."""
     lab.write(array_name, {"x": [1]})
-    command = [sys.executable, "-c", FORK_SCRIPT, platform.get_profile_path("lab"), array_name]
+    command = [
+        sys.executable,
+        "-c",
+        FORK_DURING_IMPORT_SCRIPT,
+        platform.get_profile_path("lab"),
+        array_name,
+    ]
 
     result = subprocess.run(
         [*command, module], capture_output=True, text=True, timeout=200, check=True

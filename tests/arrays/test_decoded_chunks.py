@@ -13,8 +13,8 @@ import shardwire
 from shardwire.client import chunk_decoding, reading
 from shardwire.sample_data import generate_events
 from shardwire.scan import decoded_chunks
-from tests.arrays.test_pin_faults import corrupt_values
 from tests.engines.tables import generate_table
+from tests.support.rows import corrupt_values
 
 
 @contextmanager

@@ -3,12 +3,10 @@
 import pickle
 
 import msgspec
-import pytest
 
 import shardwire
-from tests.security.test_resource_guards import CLUSTER
-
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+from tests.support.cases import with_control
+from tests.support.monitored_platform import CLUSTER
 
 
 @with_control

@@ -1,32 +1,29 @@
-"""Pins and refreshes under faults. Each `control` case omits the trigger."""
+"""Pins survive crashes, cuts, pauses and catalog outages."""
 
-import mmap
+import ctypes
 import signal
-import socket
 import sqlite3
 import subprocess
 import sys
-import threading
 import time
-from contextlib import ExitStack, closing, contextmanager, suppress
-from pathlib import Path
-from urllib.parse import urlsplit
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 
 import msgspec
 import numpy as np
-import pyarrow as pa
-import pytest
 
 import shardwire
-from shardwire.system.checksum import compute_checksum
-from tests.support.platforms import assert_readable, capture_error, requires_etcd, wait_until
+from shardwire.local.network import enter_namespace
+from tests.support.cases import with_control
+from tests.support.platforms import (
+    capture_error,
+    requires_etcd,
+    requires_root,
+    start_shaped_platform,
+)
+from tests.support.rows import generate_table
 
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
-
-
-def generate_table(row_count, start_id=0):
-    x, y = np.random.default_rng(start_id).integers(0, 2**62, (2, row_count))
-    return pa.table({"id": np.arange(start_id, start_id + row_count), "x": x, "y": y})
+CUT_SECONDS = 135
 
 
 @with_control
@@ -128,32 +125,6 @@ def test_pin_of_paused_client_is_readable_beside_a_pull(has_trigger):
 
 
 @with_control
-@pytest.mark.parametrize("change", ["write", "filter"])
-def test_running_refresh_keeps_later_change(change, has_trigger):
-    """Both serial orders keep the change. The control waits for the refresh before the change."""
-    table, written = generate_table(200_000), generate_table(5, 1_000_000)
-    with shardwire.LocalPlatform({"mother": 2, "lab": 2}) as platform:
-        mother, lab = platform.connect("mother"), platform.connect("lab")
-        mother.write("events", table[:1000])
-        lab.pull("mother", "events").wait(replicated=True)
-        mother.write("events", table[1000:], mode="append")
-        mother.limit_destination("lab", node_mbit=4)
-
-        transfer = lab.refresh("events")
-        if not has_trigger:
-            transfer.wait(replicated=True)
-        if change == "write":
-            lab.write("events", written, mode="replace")
-        else:
-            lab.refresh("events", where="id < 10").wait()
-        capture_error(transfer.wait)
-
-        expected = written if change == "write" else table[:10]
-        actual = lab.read("events").read_all()
-        assert actual.equals(expected), f"{actual.num_rows=}, {lab.describe('events').source=}"
-
-
-@with_control
 def test_pins_survive_silence_of_one_of_two_hosts(has_trigger):
     """Each host has 8 nodes. The control kills them, so their connections are refused at once."""
     with shardwire.LocalPlatform({"mother": 16}, catalog="etcd") as platform, ExitStack() as pins:
@@ -184,181 +155,41 @@ def test_pins_survive_silence_of_one_of_two_hosts(has_trigger):
         assert not errors, f"{len(errors)} of {len(versions)} pins expired: {errors[0]!r}"
 
 
-def corrupt_values(node, values):
-    """Flip one bit in each of `values` that the node stores, and return their count."""
-    path = Path(node.config.store_directory, "segment")
-    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
-        offsets = [memory.find(value.tobytes()[:7]) for value in values]
-        for offset in (offset for offset in offsets if offset >= 0):
-            memory[offset] ^= 1
-    return sum(offset >= 0 for offset in offsets)
+def test_pin_survives_native_call_that_holds_gil():
+    with shardwire.LocalPlatform({"lab": 2}) as platform:
+        lab = platform.connect("lab")
+        lab.write("events", {"id": np.arange(1000)})
+        with lab.pin_version("events") as pinned:
+            lab.write("events", {"id": np.arange(5)}, mode="append")
+            ctypes.PyDLL(None).sleep(35)  # PyDLL does not release the GIL.
+
+            assert lab.read("events", version=pinned.version).read_all().num_rows == 1000
 
 
 @with_control
-def test_refresh_keeps_rows_whose_reachable_copy_is_corrupt(has_trigger):
-    """The control has the same corruption and restart, but no refresh."""
-    values = np.random.default_rng(0).integers(0, 2**64, 3_000_000, np.uint64)
-    # Blocks store offsets from their minimum, so this keeps the low 7 bytes unchanged.
-    values[::1000], values[1::1000] = 0, 2**63
-    table = pa.table({"x": values})
-    with shardwire.LocalPlatform({"mother": 1, "lab": 4}) as platform:
-        mother, lab = platform.connect("mother"), platform.connect("lab")
-        mother.write("events", table)
-        lab.pull("mother", "events").wait(replicated=True)
-        assert corrupt_values(platform.get_node("lab", 0), values[500::20_000]), "setup"
-        platform.get_node("lab", 3).kill()
-        if has_trigger:
-            lab.refresh("events").wait()
-        platform.get_node("lab", 3).start()
-
-        assert_readable(lab, "events", table, 15)
-
-
-def test_replacing_pull_with_one_replica_keeps_no_corrupt_copy():
-    values = np.random.default_rng(0).integers(0, 2**64, 3_000_000, np.uint64)
-    values[::1000], values[1::1000] = 0, 2**63
-    table = pa.table({"x": values})
-    with shardwire.LocalPlatform({"mother": 1, "lab": 2}) as platform:
-        mother, lab = platform.connect("mother"), platform.connect("lab")
-        mother.write("events", table)
-        lab.pull("mother", "events").wait(replicated=True)
-        assert corrupt_values(platform.get_node("lab", 0), values[500::200_000]), "setup"
-
-        lab.pull("mother", "events", replace=True, replicas=1).wait(60, replicated=True)
-
-        assert lab.read("events").read_all().equals(table)
-
-
-def is_repaired(client):
-    try:
-        status = client.get_status()
-    except shardwire.DataUnavailableError:
-        return False
-    return all(node.is_alive for node in status.nodes) and not status.under_replicated_bytes
-
-
-@with_control
-def test_wiped_node_restores_blocks_that_two_arrays_share(has_trigger):
-    with shardwire.LocalPlatform({"mother": 3}, node_memory_bytes=96 << 20) as platform:
-        client, node = platform.connect("mother"), platform.get_node("mother", 1)
-        client.write("events", generate_table(5_500_000))
-        client.create_backup("events")
-        if has_trigger:
-            client.restore_backup("events", new_name="restored")
-
-        def list_used_fractions():
-            return [each.used_bytes / each.budget_bytes for each in client.get_status().nodes]
-
-        assert max(list_used_fractions()) < 0.6, "setup: the restore must share blocks"
-        node.kill(wipe=True)
-        node.start()
-        time.sleep(3)
-
-        assert wait_until(lambda: is_repaired(client), 20), f"{list_used_fractions()=}"
-
-
-def test_drain_copies_blocks_that_two_arrays_share_once():
-    table = generate_table(2_000_000)
-    with shardwire.LocalPlatform({"mother": 4}) as platform:
-        client = platform.connect("mother")
-        client.write("events", table)
-        client.create_backup("events")
-        client.restore_backup("events", new_name="restored")
-        used_bytes = sum(node.used_bytes for node in client.get_status().nodes)
-
-        client.drain_node(3)
-
-        assert sum(node.used_bytes for node in client.get_status().nodes[:3]) < 1.05 * used_bytes
-        assert client.read("restored").read_all().equals(table)
-
-
-def start_delay_proxy(url, delay_seconds, resources):
-    """Return the URL of a proxy that delays each response from `url`."""
-    target = urlsplit(url).hostname, urlsplit(url).port
-    listener = resources.enter_context(socket.create_server((target[0], 0)))
-
-    def copy_bytes(source, destination, seconds):
-        destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        with suppress(OSError):
-            while source.recv(1, socket.MSG_PEEK):
-                time.sleep(seconds)
-                destination.sendall(source.recv(1 << 20))
-            destination.shutdown(socket.SHUT_RDWR)
-
-    def accept_connections():
-        with suppress(OSError):
-            while True:
-                caller, server = listener.accept()[0], socket.create_connection(target)
-                for arguments in (caller, server, 0), (server, caller, delay_seconds):
-                    threading.Thread(target=copy_bytes, args=arguments, daemon=True).start()
-
-    threading.Thread(target=accept_connections, daemon=True).start()
-    return f"https://{target[0]}:{listener.getsockname()[1]}"
-
-
-def delay_catalog(node, delay_seconds, resources):
-    catalog = node.config.catalog
-    urls = tuple(start_delay_proxy(url, delay_seconds, resources) for url in catalog.etcd_endpoints)
-    node.kill()
-    catalog = msgspec.structs.replace(catalog, etcd_endpoints=urls)
-    node.config = msgspec.structs.replace(node.config, catalog=catalog)
-    node.start()
-
-
-@contextmanager
-def run_appends(client, name, thread_count):
-    stop_event, rows, errors = threading.Event(), generate_table(5), []
-
-    def append_rows():
-        while not stop_event.is_set():
-            errors.append(capture_error(lambda: client.write(name, rows, mode="append")))
-
-    threads = [threading.Thread(target=append_rows) for _ in range(thread_count)]
-    for thread in threads:
-        thread.start()
-    try:
-        yield errors
-    finally:
-        stop_event.set()
-        for thread in threads:
-            thread.join()
-
-
 @requires_etcd
-@with_control
-@pytest.mark.idle_cores
-def test_repair_finishes_beside_appends_if_leader_has_slow_catalog(has_trigger):
-    """The control has the same proxy and appends, but no delay."""
-    ranks = [compute_checksum(f"events_0/{node}".encode()) for node in range(4)]
-    assert max(ranks) == ranks[1], "setup: node 1 must be the commit node"
-    with ExitStack() as proxies, shardwire.LocalPlatform({"mother": 4}, catalog="etcd") as platform:
-        delay_catalog(platform.get_node("mother", 0), 0.05 * has_trigger, proxies)
-        client = platform.connect("mother", addresses=platform.get_addresses("mother")[1:2])
-        client.get_status()
-        client.write("events_0", generate_table(1_000_000))
-        with run_appends(client, "events_0", thread_count=4):
-            platform.get_node("mother", 3).kill(wipe=True)
-            time.sleep(25)
+@requires_root
+def test_pin_survives_if_client_reaches_only_a_cut_node(has_trigger):
+    """A10, A11: the client and node 2 lose nodes 0 and 1, but not etcd.
 
-            assert client.get_status().under_replicated_bytes == 0
+    The control cuts only the client from them.
+    """
+    table = generate_table(100_000)
+    with start_shaped_platform({"lab": 3}) as platform:
+        writer = platform.connect("lab")
+        writer.write("events", table)
+        (client_host,) = platform.network.add_hosts(1)
+        hosts = [node.host.index for node in platform.list_nodes("lab")]
 
+        def read_pinned_version():
+            client = platform.connect("lab", addresses=platform.get_addresses("lab")[2:])
+            with client.pin_version("events") as pinned:
+                writer.write("events", table[:1], mode="replace")
+                platform.network.cut([client_host.index, *hosts[2:] * has_trigger], hosts[:2])
+                time.sleep(CUT_SECONDS)
+                platform.network.heal()
+                time.sleep(5)
+                return client.read("events", version=pinned.version).read_all()
 
-@with_control
-def test_compaction_ends_for_column_of_nan_and_null(has_trigger):
-    table = pa.table({"x": [float("nan") if has_trigger else 1.0, None]})
-    with shardwire.LocalPlatform({"mother": 2}) as platform:
-        client = platform.connect("mother")
-        client.write("events", table)
-        client.write("events", table, mode="append")
-        path = platform.get_node("mother", 0).config.catalog.sqlite_path
-
-        def load_revision():
-            with closing(sqlite3.connect(path)) as connection:
-                sql = "SELECT revision FROM entries WHERE key = 'arrays/events'"
-                return connection.execute(sql).fetchone()
-
-        time.sleep(4)
-        revision = load_revision()
-        time.sleep(3)
-
-        assert load_revision() == revision
+        with ThreadPoolExecutor(1, "client", enter_namespace, [client_host.namespace]) as pool:
+            assert pool.submit(read_pinned_version).result().equals(table)

@@ -1,4 +1,4 @@
-"""Regressions from the fixes of UL12 and UO8."""
+"""Iterators as sources of writes."""
 
 import gc
 import weakref
@@ -8,11 +8,9 @@ import pyarrow as pa
 import pytest
 
 import shardwire
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import with_control
-from tests.support.platforms import capture_error, requires_etcd, wait_until
+from tests.support.cases import with_control
+from tests.support.platforms import capture_error
 
-create_cluster = test_operator_procedures.create_cluster
 TABLE = pa.table({"x": range(10)})
 
 
@@ -58,19 +56,3 @@ def test_write_releases_source_of_map(client, has_trigger):
     del table, parts
     gc.collect()
     assert reference() is None
-
-
-@requires_etcd
-@with_control
-def test_node_starts_with_utf8_text_in_key_file(create_cluster, has_trigger):
-    """WO3 (U2): OpenSSL ignores text outside the PEM block, which `openssl pkcs12` writes."""
-    cluster = create_cluster(1, start=False)
-    directory, name = cluster.get_node_directory(0), "Zürich" if has_trigger else "Zurich"
-    path, log_path = directory / "tls.key", directory / "process.log"
-    path.write_bytes(f"Bag Attributes\n    friendlyName: {name}\n".encode() + path.read_bytes())
-    cluster.start_etcd()
-
-    cluster.start_process(0, [cluster.executable, "node", "node.toml"], directory)
-
-    wait_until(lambda: cluster.processes[0].poll() or "is ready" in log_path.read_text(), 60)
-    assert "is ready" in log_path.read_text()

@@ -3,17 +3,20 @@
 import re
 import time
 
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import (
-    assert_rows_equal,
+import pytest
+
+from tests.support.cases import with_control
+from tests.support.deployments import run_command
+from tests.support.platforms import (
+    capture_error,
+    generate_random_table,
     list_used_bytes,
-    with_control,
+    requires_etcd,
+    wait_until,
 )
-from tests.operations.test_operator_tools import run_command
-from tests.support.platforms import capture_error, generate_random_table, requires_etcd, wait_until
+from tests.support.rows import assert_rows_equal
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 def add_node(cluster, node, memory_bytes):
@@ -93,3 +96,41 @@ def test_restore_uses_node_that_joined_before_backup(create_cluster, has_trigger
         client.create_backup("later")
 
         assert_restores_after_power_loss(cluster, client, {"earlier": earlier, "later": later})
+
+
+def start_cluster(create_cluster, domains, megabytes):
+    cluster = create_cluster(len(domains), start=False)
+    for node, (domain, size) in enumerate(zip(domains, megabytes, strict=True)):
+        cluster.set_node_option(node, "failure_domain", domain)
+        path, memory_bytes = cluster.get_node_directory(node) / "node.toml", size * 1_000_000
+        path.write_text(re.sub(r"memory_bytes = \d+", f"{memory_bytes = }", path.read_text()))
+    cluster.start_all()
+    cluster.wait_until_healthy()
+    return cluster
+
+
+@with_control
+@pytest.mark.parametrize(
+    ("domains", "megabytes", "replicas", "replicated_megabytes"),
+    [("aab", [128] * 3, 2, 100), ("abc", [128, 128, 64], 3, 50)],
+    ids=["unequal_racks", "unequal_budgets"],
+)
+def test_restore_leaves_memory_for_array_with_more_replicas(
+    create_cluster, domains, megabytes, replicas, replicated_megabytes, has_trigger
+):
+    """ZO1 (K1, K8): the first restore moves copies to the node that the second one requires."""
+    cluster = start_cluster(create_cluster, domains, megabytes)
+    tables = {
+        "replicated": generate_random_table(replicated_megabytes, 1),
+        "single": generate_random_table(110, 2),
+    }
+    with cluster.connect(timeout=20) as client:
+        client.write("replicated", tables["replicated"], replicas=replicas)
+        single, middle_row = tables["single"], len(tables["single"]) // 2
+        shards = [single[:middle_row], single[middle_row:], single[:0]]
+        client.write_shards("single", shards, replicas=1)
+        for name in tables:
+            client.create_backup(name)
+
+        ordered = dict(reversed(tables.items())) if has_trigger else tables
+        assert_restores_after_power_loss(cluster, client, ordered)

@@ -1,19 +1,20 @@
-"""Restores of backups that are older than some nodes."""
+"""Restores of backups that are older than some nodes, or whose nodes are down."""
 
 import time
 
 import shardwire
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import (
-    assert_rows_equal,
+from tests.support.cases import with_control
+from tests.support.deployments import run_command
+from tests.support.platforms import (
+    capture_error,
+    generate_random_table,
     list_used_bytes,
-    with_control,
+    requires_etcd,
+    wait_until,
 )
-from tests.operations.test_operator_tools import run_command
-from tests.support.platforms import capture_error, generate_random_table, requires_etcd, wait_until
+from tests.support.rows import assert_rows_equal
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 @with_control
@@ -63,3 +64,47 @@ def test_restore_names_stopped_node_with_moved_files(create_cluster, has_trigger
         error = capture_error(lambda: client.restore_backup("events", new_name="copy"))
 
         assert not isinstance(error, shardwire.CorruptDataError), error
+
+
+@with_control
+def test_restore_shares_blocks_that_have_moved(create_cluster, has_trigger):
+    """K7: after a node is replaced, undoing a one-row delete needs memory for unchanged rows."""
+    cluster, expected = create_cluster(4), generate_random_table(440)
+    with cluster.connect() as client:
+        client.write("events", expected)  # This uses 86% of the budget.
+        client.create_backup("events")
+        if has_trigger:
+            run_command("add-node", cluster.directory, cluster.get_host(4))
+            cluster.start_nodes(4)
+            time.sleep(15)  # Rebalancing gives node 4 its share.
+            client.drain_node(0)
+            cluster.remove_drained_node(0)
+        assert client.delete("events", where=f"x = {expected['x'][0]}") == 1
+
+        for _ in range(3):
+            time.sleep(8)  # Collection frees the moved copies, and those of a failed attempt.
+            if not (error := capture_error(lambda: client.restore_backup("events", replace=True))):
+                break
+
+        assert error is None, f"{list_used_bytes(client)=}"
+        assert_rows_equal(client, "events", expected)
+
+
+@with_control
+def test_restore_keeps_shard_boundaries_while_node_is_down(create_cluster, has_trigger):
+    """YS2 (K1): the restore divides the rows anew, although the absent node takes none."""
+
+    def list_row_counts():
+        return [shard.stop - shard.start for shard in client.describe("events").shards]
+
+    cluster, table = create_cluster(3), generate_random_table(1)
+    with cluster.connect(timeout=20) as client:
+        if has_trigger:
+            cluster.stop_node(2)
+            cluster.wait_until_healthy()
+        client.write_shards("events", [table[:10], table[:20], table[:30]])
+        client.create_backup("events")
+
+        client.restore_backup("events", replace=True)
+
+        assert list_row_counts() == [10, 20, 30]

@@ -8,12 +8,11 @@ from contextlib import contextmanager, nullcontext
 
 import pytest
 
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import requires_mount, with_control
+from tests.support.cases import with_control
+from tests.support.disks import requires_mount
 from tests.support.platforms import generate_random_table, requires_etcd, wait_until
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 @contextmanager

@@ -6,13 +6,10 @@ import subprocess
 import sys
 from contextlib import suppress
 
-import pytest
-
 import shardwire
 from shardwire.client.profiles import save_profile
-from tests.security.test_resource_guards import CLUSTER
-
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+from tests.support.cases import with_control
+from tests.support.monitored_platform import CLUSTER
 
 
 @with_control

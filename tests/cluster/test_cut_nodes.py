@@ -1,4 +1,4 @@
-"""Cut nodes and concurrent refreshes. Each `control` case omits the trigger."""
+"""Reads and status on both sides of a cut."""
 
 import re
 import time
@@ -8,8 +8,8 @@ import msgspec
 import pytest
 
 import shardwire
-from tests.arrays.test_pin_faults import generate_table, with_control
-from tests.overload.test_time_limits import enter_namespace
+from shardwire.local.network import enter_namespace
+from tests.support.cases import with_control
 from tests.support.platforms import (
     capture_error,
     measure_seconds,
@@ -18,78 +18,7 @@ from tests.support.platforms import (
     start_shaped_platform,
     wait_until,
 )
-
-CUT_SECONDS = 135
-
-
-@with_control
-@requires_etcd
-@requires_root
-def test_pin_survives_if_client_reaches_only_a_cut_node(has_trigger):
-    """A10, A11: the client and node 2 lose nodes 0 and 1, but not etcd.
-
-    The control cuts only the client from them.
-    """
-    table = generate_table(100_000)
-    with start_shaped_platform({"lab": 3}) as platform:
-        writer = platform.connect("lab")
-        writer.write("events", table)
-        (client_host,) = platform.network.add_hosts(1)
-        hosts = [node.host.index for node in platform.list_nodes("lab")]
-
-        def read_pinned_version():
-            client = platform.connect("lab", addresses=platform.get_addresses("lab")[2:])
-            with client.pin_version("events") as pinned:
-                writer.write("events", table[:1], mode="replace")
-                platform.network.cut([client_host.index, *hosts[2:] * has_trigger], hosts[:2])
-                time.sleep(CUT_SECONDS)
-                platform.network.heal()
-                time.sleep(5)
-                return client.read("events", version=pinned.version).read_all()
-
-        with ThreadPoolExecutor(1, "client", enter_namespace, [client_host.namespace]) as pool:
-            assert pool.submit(read_pinned_version).result().equals(table)
-
-
-@with_control
-def test_running_refresh_keeps_rows_of_later_refresh(has_trigger):
-    """A1, T13: the control waits for the first refresh before the source changes."""
-    table = generate_table(200_000)
-    with shardwire.LocalPlatform({"mother": 1, "lab": 2}) as platform:
-        mother, lab = platform.connect("mother"), platform.connect("lab")
-        mother.write("events", table[:1000])
-        lab.pull("mother", "events").wait(replicated=True)
-        mother.write("events", table[1000:], mode="append")
-        mother.limit_destination("lab", node_mbit=3)
-        first = lab.refresh("events")
-        if not has_trigger:
-            first.wait(replicated=True)
-        mother.write("events", table[:5], mode="replace")
-
-        lab.refresh("events").wait()
-        assert lab.describe("events").row_count == 5
-        capture_error(first.wait)
-
-        assert lab.describe("events").row_count == 5
-
-
-@with_control
-def test_replacing_pull_retries_refresh_that_found_local_changes(has_trigger):
-    """P5.c: the error advises pull(replace=True). The control uses a new transfer ID."""
-    table = generate_table(200_000)
-    with shardwire.LocalPlatform({"mother": 1, "lab": 2}) as platform:
-        mother, lab = platform.connect("mother"), platform.connect("lab")
-        mother.write("events", table[:1000])
-        lab.pull("mother", "events").wait(replicated=True)
-        mother.write("events", table[1000:], mode="append")
-        mother.limit_destination("lab", max_transfers=0)
-        refresh = lab.refresh("events", transfer_id="nightly")
-        lab.write("events", table[:1], mode="append")
-        mother.limit_destination("lab", max_transfers=1)
-        assert capture_error(refresh.wait)
-
-        transfer_id = "nightly" if has_trigger else "other"
-        lab.pull("mother", "events", replace=True, transfer_id=transfer_id).wait()
+from tests.support.rows import generate_table
 
 
 @with_control

@@ -8,6 +8,7 @@ import pytest
 
 from shardwire import DataUnavailableError, OutcomeUnknownError
 from shardwire.local.network import enter_namespace
+from tests.support.cases import with_control
 from tests.support.platforms import (
     MAX_LATENCY_SECONDS,
     capture_error,
@@ -18,11 +19,7 @@ from tests.support.platforms import (
 )
 from tests.transfer.pull_scenarios import connect_to_node
 
-pytestmark = [
-    requires_etcd,
-    requires_root,
-    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
-]
+pytestmark = [requires_etcd, requires_root, with_control]
 
 
 def write_small_array(client, holders, replicas=2):

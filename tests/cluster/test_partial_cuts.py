@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS
+from tests.support.cases import with_control
 from tests.support.platforms import (
     MAX_LATENCY_SECONDS,
     capture_error,
@@ -20,11 +21,8 @@ from tests.support.platforms import (
 )
 from tests.transfer.pull_scenarios import connect_to_node
 
-pytestmark = [
-    requires_etcd,
-    requires_root,
-    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
-]
+pytestmark = [requires_etcd, requires_root, with_control]
+
 # The node that ranks first for the array "s".
 COMMIT_NODE = 1
 FAILURE_DETECTION_SECONDS = 4

@@ -3,12 +3,10 @@
 import shutil
 import time
 
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_tools import EXECUTABLE, run_command
+from tests.support.deployments import EXECUTABLE, run_command
 from tests.support.platforms import capture_error, requires_etcd, wait_until
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 def test_added_node_with_state_of_removed_node_keeps_catalog(create_cluster):

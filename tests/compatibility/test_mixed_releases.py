@@ -10,13 +10,11 @@ from functools import partial
 
 import pytest
 
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import with_control
-from tests.operations.test_operator_tools import EXECUTABLE, run_command
+from tests.support.cases import with_control
+from tests.support.deployments import EXECUTABLE, run_command
 from tests.support.platforms import capture_error, requires_etcd, wait_until
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 def get_previous_executable(release):

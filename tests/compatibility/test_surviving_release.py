@@ -1,11 +1,10 @@
 """A survivor whose release differs from that of the lost nodes."""
 
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import assert_rows_equal, with_control
+from tests.support.cases import with_control
 from tests.support.platforms import capture_error, generate_random_table, requires_etcd, wait_until
+from tests.support.rows import assert_rows_equal
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 @with_control

@@ -1,7 +1,4 @@
-"""Defects of the storage core. Each test asserts the correct behavior.
-
-The "control" parameter of each test omits the trigger, and passes.
-"""
+"""Maintenance and writes beside nodes that cannot reach etcd, or that are drained."""
 
 import socket
 import threading
@@ -13,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 import shardwire
+from tests.support.cases import parametrize_trigger
 from tests.support.platforms import (
     assert_readable,
     capture_error,
@@ -26,10 +24,6 @@ pytestmark = requires_etcd
 CLUSTER = "lab"
 NODE_MEMORY_BYTES = 256 << 20
 LEASE_TTL_SECONDS = 20
-
-
-def parametrize_trigger(name):
-    return pytest.mark.parametrize(name, [True, False], ids=["trigger", "control"])
 
 
 def start_platform(node_count):

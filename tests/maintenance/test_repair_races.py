@@ -1,7 +1,4 @@
-"""Races and faults in the storage core. Each test asserts the correct behavior.
-
-The "control" parameter of each test omits the trigger, and passes.
-"""
+"""Repair, compaction and scrubbing beside reboots, updates and corruption."""
 
 import time
 from contextlib import ExitStack
@@ -15,6 +12,7 @@ from msgspec.structs import replace
 
 import shardwire
 from shardwire.system.checksum import compute_checksum
+from tests.support.cases import parametrize_trigger
 from tests.support.platforms import (
     FAST_LINK_MBIT,
     assert_readable,
@@ -29,10 +27,6 @@ pytestmark = requires_etcd
 CLUSTER = "lab"
 ARRAY = "events"
 NODE_MEMORY_BYTES = 256 << 20
-
-
-def parametrize_trigger(name):
-    return pytest.mark.parametrize(name, [True, False], ids=["trigger", "control"])
 
 
 def start_platform(node_count, node_memory_bytes=NODE_MEMORY_BYTES, **options):
@@ -112,7 +106,7 @@ def test_rolling_reboot_during_compaction_keeps_rows(starts_compaction):
         assert_readable(client, ARRAY, table, 10)
 
 
-def assign_racks(platform, client):
+def restart_in_racks(platform, client):
     """Put each two consecutive nodes in one failure domain. Return the nodes by rack."""
     nodes = platform.list_nodes(CLUSTER)
     for node in nodes:
@@ -131,7 +125,7 @@ def test_rows_survive_rack_after_failure_domains_change(writes_before_change):
         client = platform.connect(CLUSTER, timeout=10)
         if writes_before_change:
             client.write(ARRAY, table)
-        racks = assign_racks(platform, client)
+        racks = restart_in_racks(platform, client)
         if not writes_before_change:
             client.write(ARRAY, table)
         # This exceeds the repair delay of 10 s and the audit interval of 5 s.
@@ -239,7 +233,7 @@ def test_repair_beside_a_pin_uses_distinct_failure_domains(holds_pin):
     table = generate_random_table(120)
     with start_platform(6) as platform, ExitStack() as pins:
         client = platform.connect(CLUSTER, timeout=20)
-        racks = assign_racks(platform, client)
+        racks = restart_in_racks(platform, client)
         for node in racks[2]:
             node.kill()
         time.sleep(3)

@@ -6,15 +6,12 @@ from contextlib import suppress
 
 import numpy as np
 
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import assert_rows_equal, with_control
-from tests.operations.test_operator_tools import run_command
+from tests.support.cases import with_control
+from tests.support.deployments import run_command
 from tests.support.platforms import generate_random_table, requires_etcd
+from tests.support.rows import assert_rows_equal
 
 pytestmark = requires_etcd
-
-
-create_cluster = test_operator_procedures.create_cluster
 
 
 def corrupt_all_pages(cluster, node):

@@ -5,13 +5,11 @@ import shutil
 import pytest
 
 import shardwire
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import with_control
-from tests.operations.test_operator_tools import run_command
+from tests.support.cases import with_control
+from tests.support.deployments import run_command
 from tests.support.platforms import capture_error, requires_etcd, wait_until
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 def replace_all_hosts(cluster, host_offset, keeps_state=True):

@@ -2,13 +2,12 @@
 
 import pyarrow as pa
 
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import assert_rows_equal, with_control
 from tests.polling import wait_until
+from tests.support.cases import with_control
 from tests.support.platforms import capture_error, requires_etcd
+from tests.support.rows import assert_rows_equal
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 @with_control

@@ -4,12 +4,11 @@ import time
 
 import pyarrow as pa
 
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import assert_rows_equal, with_control
+from tests.support.cases import with_control
 from tests.support.platforms import requires_etcd, wait_until
+from tests.support.rows import assert_rows_equal
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 def set_revision_bit(path, field):

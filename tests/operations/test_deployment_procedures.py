@@ -1,26 +1,23 @@
-"""Procedures of a deployment. Each test fails while its bug exists.
+"""Procedures on a deployment with a SQLite catalog.
 
 The upgrade tests need SHARDWIRE_PREVIOUS_EXECUTABLE, the `shardwire` command of release 0.2.0.
 """
 
-import ctypes
 import os
 import re
 import shutil
 import socket
 import subprocess
-import sys
 import tempfile
 import time
 import tomllib
-from pathlib import Path
 
-import numpy as np
 import pytest
 
 import shardwire
+from tests.support.deployments import EXECUTABLE
+from tests.support.platforms import wait_until
 
-EXECUTABLE = str(Path(sys.executable).with_name("shardwire"))
 PREVIOUS_EXECUTABLE = os.environ.get("SHARDWIRE_PREVIOUS_EXECUTABLE")
 requires_previous_release = pytest.mark.skipif(
     PREVIOUS_EXECUTABLE is None, reason="SHARDWIRE_PREVIOUS_EXECUTABLE is not set"
@@ -30,16 +27,6 @@ requires_previous_release = pytest.mark.skipif(
 def run_command(executable, *arguments, check=True):
     command = [executable, *map(str, arguments)]
     return subprocess.run(command, capture_output=True, text=True, check=check, timeout=120)
-
-
-def wait_until(predicate, timeout):
-    """Return whether `predicate` became true within `timeout` seconds."""
-    deadline = time.monotonic() + timeout
-    while time.monotonic() < deadline:
-        if predicate():
-            return True
-        time.sleep(0.2)
-    return False
 
 
 def wait_for_node_failure(client, node):
@@ -216,25 +203,3 @@ def test_init_expands_or_rejects_slurm_host_list(tmp_path, hosts):
     host_names = [tomllib.loads(path.read_text())["host"] for path in paths]
     assert result.returncode in (0, 2)
     assert not any("[" in host_name for host_name in host_names), host_names
-
-
-def test_refresh_of_weighted_pull_succeeds_after_add_node():
-    with shardwire.LocalPlatform({"mother": 1, "lab": 2}) as platform:
-        mother, lab = platform.connect("mother"), platform.connect("lab")
-        mother.write("events", {"id": np.arange(1000)})
-        lab.pull("mother", "events", partition=[1, 2]).wait(replicated=True)
-        platform.add_node("lab")
-        assert wait_until(lambda: len(lab.get_status().nodes) == 3, timeout=60)
-
-        assert lab.refresh("events").wait().row_count == 1000
-
-
-def test_pin_survives_native_call_that_holds_gil():
-    with shardwire.LocalPlatform({"lab": 2}) as platform:
-        lab = platform.connect("lab")
-        lab.write("events", {"id": np.arange(1000)})
-        with lab.pin_version("events") as pinned:
-            lab.write("events", {"id": np.arange(5)}, mode="append")
-            ctypes.PyDLL(None).sleep(35)  # PyDLL does not release the GIL.
-
-            assert lab.read("events", version=pinned.version).read_all().num_rows == 1000

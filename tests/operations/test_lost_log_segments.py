@@ -4,12 +4,10 @@ import os
 
 import pytest
 
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import with_control
+from tests.support.cases import with_control
 from tests.support.platforms import requires_etcd
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 @with_control

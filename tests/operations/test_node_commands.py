@@ -1,6 +1,5 @@
-"""Operators' commands under faults. Each `control` case omits the trigger."""
+"""The commands that drain, remove and limit nodes, under faults."""
 
-import signal
 import subprocess
 import time
 from contextlib import suppress
@@ -8,9 +7,8 @@ from contextlib import suppress
 import pytest
 
 import shardwire
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import assert_rows_equal
-from tests.operations.test_operator_tools import EXECUTABLE
+from tests.support.cases import with_control
+from tests.support.deployments import EXECUTABLE, run_command
 from tests.support.platforms import (
     capture_error,
     generate_random_table,
@@ -20,10 +18,6 @@ from tests.support.platforms import (
 )
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
-
-
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 
 
 @with_control
@@ -44,23 +38,6 @@ def test_cancel_ends_drain_that_is_still_waiting(create_cluster, has_trigger):
                 drain.kill()
 
         assert not client.get_status().nodes[1].is_draining
-
-
-@with_control
-def test_reload_refuses_certificate_of_another_node(create_cluster, has_trigger):
-    """S10: the trigger reloads node 0's key pair on node 1, and the control a malformed file."""
-    cluster, expected = create_cluster(2), generate_random_table(24)
-    with cluster.connect() as client:
-        client.write("events", expected, replicas=1)
-    for name in ("tls.crt", "tls.key"):
-        content = (cluster.get_node_directory(0) / name).read_text() if has_trigger else "invalid"
-        (cluster.get_node_directory(1) / name).write_text(content)
-
-    cluster.processes[1].send_signal(signal.SIGHUP)
-    time.sleep(1)
-
-    with cluster.connect(timeout=5) as client:
-        assert_rows_equal(client, "events", expected)
 
 
 @requires_root
@@ -100,3 +77,38 @@ def test_delayed_cancellation_does_not_undo_a_drain():
         time.sleep(4)
 
         assert client.get_status().nodes[2].is_draining
+
+
+@with_control
+def test_removed_node_stops_if_it_starts_before_etcd(create_cluster, has_trigger):
+    """O4, O1: a removed node that starts without a catalog keeps running, and serves users."""
+    cluster = create_cluster(3)
+    cluster.run_command("drain", 2)
+    cluster.remove_drained_node(2)
+    if has_trigger:
+        cluster.kill_process("etcd")
+    cluster.start_process(2, [EXECUTABLE, "node", "node.toml"], cluster.get_node_directory(2))
+    if has_trigger:
+        time.sleep(12)
+        cluster.start_etcd()
+
+    has_exited = wait_until(lambda: cluster.processes[2].poll() is not None, 20)
+
+    with cluster.connect_to_node(2, timeout=3) as client:
+        assert has_exited, f"write error: {capture_error(lambda: client.write('e', {'x': [1]}))}"
+
+
+@with_control
+def test_outbound_limit_without_options_keeps_limits(has_trigger):
+    """T10: `outbound limit CLUSTER` reads like a query, but removes both limits."""
+    with shardwire.LocalPlatform({"mother": 1, "lab": 1}, node_memory_bytes=128 << 20) as platform:
+        command = "outbound", "limit", "lab", "-p", platform.get_profile_path("mother")
+        platform.connect("mother").write("events", generate_random_table(16))
+        run_command(*command, "--node-mbit", 4)
+        if has_trigger:
+            run_command(*command, check=False)
+
+        transfer = platform.connect("lab").pull("mother", "events")
+
+        with pytest.raises(TimeoutError):
+            transfer.wait(5)

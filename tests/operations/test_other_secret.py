@@ -1,15 +1,16 @@
 """A node that missed a change of the cluster secret."""
 
+import hmac
 import time
 from contextlib import suppress
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from shardwire import DataUnavailableError, LocalPlatform
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import assert_rows_equal, with_control
+from tests.support.cases import with_control
 from tests.support.platforms import (
     capture_error,
     generate_random_table,
@@ -17,9 +18,9 @@ from tests.support.platforms import (
     requires_root,
     wait_until,
 )
+from tests.support.rows import assert_rows_equal
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 @with_control
@@ -147,4 +148,53 @@ def test_forced_recovery_overrules_dead_members(create_cluster):
 
         assert wait_until(lambda: not capture_error(client.get_status), 30)
         assert wait_until(lambda: list_live_nodes() == [0, 1], 30)
+        assert_rows_equal(client, "events", expected)
+
+
+def replace_secret(cluster, node, has_lower_id):
+    def compute_id(secret):
+        return hmac.digest(secret.strip().encode(), b"id", "sha256")
+
+    path = cluster.get_node_directory(node) / "cluster.secret"
+    old_id, secrets = compute_id(path.read_text()), (f"{i:064}" for i in range(10**6))
+    path.write_text(next(s for s in secrets if (compute_id(s) < old_id) == has_lower_id))
+
+
+@with_control
+def test_secret_changes_while_one_of_two_nodes_stays_off(create_cluster, has_trigger):
+    """WO6 (security#limitations): the order of two random IDs decides whether the node serves."""
+    cluster, expected = create_cluster(2), pa.table({"x": [1]})
+    with cluster.connect_to_node(0, timeout=45) as client:
+        client.write("events", expected)
+        cluster.stop_node(0)
+        time.sleep(4)
+        cluster.stop_node(1)
+        replace_secret(cluster, 0, has_lower_id=has_trigger)
+        command = [cluster.executable, "node", "node.toml"]
+        cluster.start_process(0, command, cluster.get_node_directory(0))
+        # Node 1 was the last live node.
+        assert client.recover_catalog(force=True).missing_nodes == [1]
+
+        assert_rows_equal(client, "events", expected)
+
+
+@with_control
+def test_node_with_previous_secret_stays_out_in_a_tie(create_cluster, has_trigger):
+    """BO1 (U4): if its secret has the greater ID, the returning node evicts the serving one."""
+    cluster, expected = create_cluster(2), pa.table({"x": [1]})
+    with cluster.connect_to_node(0, timeout=45) as client:
+        cluster.stop_node(0)
+        time.sleep(4)
+        cluster.stop_node(1)
+        replace_secret(cluster, 0, has_lower_id=has_trigger)
+        cluster.start_nodes(0)
+        # Node 1 was the last live node.
+        assert client.recover_catalog(force=True).missing_nodes == [1]
+        client.write("events", expected, replicas=1)
+        assert wait_until(lambda: not client.get_status().nodes[1].is_alive, 30)
+
+        cluster.start_nodes(1)
+        time.sleep(3)
+
+        assert [node.is_alive for node in client.get_status().nodes] == [True, False]
         assert_rows_equal(client, "events", expected)

@@ -1,21 +1,16 @@
-"""Remaining limits of catalog recovery. Each `control` case omits the trigger."""
+"""Catalogs that are renamed, announced again or empty."""
 
-import os
 import shutil
 import signal
 import time
 from contextlib import suppress
 
-import pytest
-
 import shardwire
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import with_control
-from tests.operations.test_operator_tools import EXECUTABLE, run_command
-from tests.support.platforms import capture_error, requires_etcd
+from tests.support.cases import with_control
+from tests.support.deployments import run_command
+from tests.support.platforms import capture_error, generate_random_table, requires_etcd
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 def list_arrays_after_recovery(cluster, node):
@@ -102,28 +97,22 @@ def test_replaced_host_does_not_serve_empty_etcd(create_cluster, has_trigger):
 
 
 @with_control
-def test_cluster_of_same_name_keeps_backup_of_previous_release(
-    create_cluster, tmp_path, has_trigger
-):
-    """K11 (JO3): a backup from 0.4.0 gets no owner, also after its cluster's upgrade."""
-    previous = os.environ.get("SHARDWIRE_0_4_EXECUTABLE") or pytest.skip("0.4.0 is required")
-    options = "--backup-directory", tmp_path / "shared"
-    first = create_cluster(
-        1, *options, executable=previous if has_trigger else EXECUTABLE, start=False
-    )
-    first.start_all()
-    with first.connect() as client:
-        client.write("events", {"id": [1]})
-        client.create_backup("events")
-    first.stop_node(0)
-    first.executable = EXECUTABLE
-    first.start_nodes(0)
-    second = create_cluster(1, *options)
-    with first.connect() as first_client, second.connect() as second_client:
-        second_client.write("events", {"id": [2]})
-        capture_error(lambda: second_client.create_backup("events"))
-        capture_error(lambda: second_client.delete_backups("events", keep=1))
+def test_stateless_node_on_empty_etcd_keeps_its_blocks(create_cluster, has_trigger):
+    """O16, a documented limit: a node without a state directory frees its blocks."""
+    cluster, expected = create_cluster(3), generate_random_table(6)
+    with cluster.connect() as client:
+        client.write("events", expected, replicas=1)
+    time.sleep(7)  # A checkpoint includes the array.
+    cluster.kill_process("etcd")
+    cluster.stop_node(0)
+    if has_trigger:
+        shutil.rmtree(cluster.get_node_directory(0) / "state")
+    cluster.start_etcd()
+    cluster.replace_etcd_with_empty_member()
+    cluster.start_nodes(0)
+    time.sleep(8)
+    with cluster.connect(addresses=[client.profile.addresses[2]], timeout=10) as client:
+        client.recover_catalog(force=True)
+        time.sleep(4)
 
-        first_client.restore_backup("events", replace=True)
-
-        assert first_client.read("events").read_all().to_pydict() == {"id": [1]}
+        assert client.read("events").read_all().equals(expected)

@@ -3,13 +3,11 @@
 import shutil
 import time
 
-from tests.operations import test_operator_procedures
-from tests.operations.test_operator_procedures import with_control
-from tests.operations.test_operator_tools import EXECUTABLE, run_command
+from tests.support.cases import with_control
+from tests.support.deployments import EXECUTABLE, run_command
 from tests.support.platforms import requires_etcd
 
 pytestmark = requires_etcd
-create_cluster = test_operator_procedures.create_cluster
 
 
 def initialize_again(cluster, host_count):

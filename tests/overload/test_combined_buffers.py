@@ -7,7 +7,7 @@ from contextlib import ExitStack, suppress
 import pyarrow as pa
 
 from shardwire import limits
-from tests.security.test_resource_guards import (
+from tests.support.monitored_platform import (
     CLUSTER,
     MAX_NODE_OVERHEAD_BYTES,
     NODE_MEMORY_BYTES,

@@ -15,7 +15,7 @@ from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.data_client import DataClient
 from shardwire.rpc.endpoint import Access
 from tests.security.endpoints import RequestGenerator, get_declared_endpoints
-from tests.security.test_resource_guards import (
+from tests.support.monitored_platform import (
     CLUSTER,
     collect_query_latencies,
     create_user_client,

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
-from tests.security.test_resource_guards import CLUSTER, start_monitored_platform
+from tests.support.monitored_platform import CLUSTER, start_monitored_platform
 from tests.support.platforms import requires_etcd
 
 pytestmark = requires_etcd

@@ -4,10 +4,9 @@ import numpy as np
 import pytest
 
 import shardwire
-from tests.security.test_resource_guards import CLUSTER, start_monitored_platform
+from tests.support.cases import with_control
+from tests.support.monitored_platform import CLUSTER, start_monitored_platform
 from tests.support.platforms import capture_error, measure_seconds, requires_etcd
-
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 
 
 def generate_strings(row_count):

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
+from tests.support.cases import with_control
 from tests.support.platforms import (
     MAX_LATENCY_SECONDS,
     capture_error,
@@ -18,7 +19,6 @@ from tests.support.platforms import (
 )
 
 pytestmark = [requires_etcd, requires_root]
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 
 LEASE_TTL_SECONDS = 20
 SMALL_TABLE = pa.table({"x": np.arange(1000)})

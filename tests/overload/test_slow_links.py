@@ -4,12 +4,7 @@ import time
 
 import pytest
 
-from tests.overload.test_time_limits import (
-    assert_prompt,
-    prepare_clients,
-    probe_latency,
-    start_platform,
-)
+from tests.overload.probes import assert_prompt, prepare_clients, probe_latency, start_platform
 from tests.support.platforms import generate_random_table, requires_etcd, requires_root, wait_until
 
 pytestmark = [requires_etcd, requires_root]

@@ -8,9 +8,8 @@ import pyarrow as pa
 import pytest
 
 import shardwire
+from tests.support.cases import with_control
 from tests.support.platforms import collect_latencies
-
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 
 
 @pytest.fixture(scope="module")

@@ -5,12 +5,9 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 import shardwire
+from tests.support.cases import with_control
 from tests.support.platforms import capture_error, requires_etcd
-
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 
 
 @requires_etcd

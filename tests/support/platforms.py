@@ -1,4 +1,4 @@
-"""Platforms, data and measurements that the defect tests share."""
+"""Platforms, data and measurements that the fault tests share."""
 
 import os
 import shutil
@@ -18,7 +18,6 @@ import shardwire
 # Promise P3 in guarantees.md.
 MAX_LATENCY_SECONDS = 2
 FAST_LINK_MBIT = 1000
-
 requires_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on PATH")
 requires_root = pytest.mark.skipif(
     os.geteuid() != 0 or not shutil.which("tc"), reason="link_mbit requires root and iproute2"
@@ -141,3 +140,15 @@ def collect_latencies(operation, interval=0.1):
     """Like collect_samples, with the seconds of each call after one warm-up call."""
     operation()
     return collect_samples(lambda: measure_seconds(operation), interval)
+
+
+def list_used_bytes(client):
+    return [node.used_bytes for node in client.get_status().nodes]
+
+
+def is_repaired(client):
+    try:
+        status = client.get_status()
+    except shardwire.DataUnavailableError:
+        return False
+    return all(node.is_alive for node in status.nodes) and not status.under_replicated_bytes

@@ -2,17 +2,11 @@
 
 import time
 
-import pytest
-
-from tests.support.platforms import (
-    requires_etcd,
-)
+from tests.support.cases import with_control
+from tests.support.platforms import requires_etcd
 from tests.transfer.pull_scenarios import list_errors_of_capped_pulls
 
-pytestmark = [
-    requires_etcd,
-    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
-]
+pytestmark = [requires_etcd, with_control]
 
 
 def test_capped_pulls_survive_three_restarts_of_receivers(has_trigger):

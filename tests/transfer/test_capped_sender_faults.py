@@ -1,16 +1,10 @@
 """Pulls that wait for a bandwidth cap survive the failure of a sender."""
 
-import pytest
-
-from tests.support.platforms import (
-    requires_etcd,
-)
+from tests.support.cases import with_control
+from tests.support.platforms import requires_etcd
 from tests.transfer.pull_scenarios import list_errors_of_capped_pulls
 
-pytestmark = [
-    requires_etcd,
-    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
-]
+pytestmark = [requires_etcd, with_control]
 
 
 def test_capped_pulls_survive_restart_of_one_sender(has_trigger):

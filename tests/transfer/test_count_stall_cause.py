@@ -4,18 +4,12 @@ import os
 import signal
 import time
 
-import pytest
-
 import shardwire
-from tests.support.platforms import (
-    requires_etcd,
-)
+from tests.support.cases import with_control
+from tests.support.platforms import requires_etcd
 from tests.transfer.pull_scenarios import write_ids
 
-pytestmark = [
-    requires_etcd,
-    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
-]
+pytestmark = [requires_etcd, with_control]
 
 
 def test_stall_while_counting_has_cause(has_trigger):

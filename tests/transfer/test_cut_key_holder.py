@@ -2,8 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
+from tests.support.cases import with_control
 from tests.support.platforms import (
     capture_error,
     requires_etcd,
@@ -15,7 +14,7 @@ from tests.transfer.pull_scenarios import write_ids
 
 @requires_etcd
 @requires_root
-@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+@with_control
 def test_key_upload_skips_holder_without_peers(has_trigger):
     """XC5, P4.b, T2. The control isolates the same source node from the destination too."""
     with start_shaped_platform({"mother": 3, "lab": 3}) as platform, ThreadPoolExecutor(8) as pool:

@@ -1,7 +1,6 @@
 """Other nodes take the stripes whose holders cannot reach the source."""
 
-import pytest
-
+from tests.support.cases import with_control
 from tests.support.platforms import (
     requires_etcd,
     requires_root,
@@ -11,10 +10,7 @@ from tests.support.platforms import (
 )
 from tests.transfer.pull_scenarios import connect_to_node, cut_from_source, write_ids
 
-pytestmark = [
-    requires_etcd,
-    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
-]
+pytestmark = [requires_etcd, with_control]
 
 
 @requires_root

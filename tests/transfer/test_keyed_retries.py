@@ -5,6 +5,7 @@ import time
 import pytest
 
 import shardwire
+from tests.support.cases import with_control
 from tests.support.platforms import wait_for_outcome
 
 # Longer than the grace period after which the source frees keys without a pin.
@@ -12,7 +13,7 @@ COLLECTION_SECONDS = 12
 
 
 @pytest.mark.parametrize("change", ["drop", "rename_key_column"])
-@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+@with_control
 def test_retry_uses_pinned_snapshot(has_trigger, change):
     """XC2, P5.c. The control selects the same rows with where= instead of keys=."""
     options = {"keys": {"id": [1, 5]}} if has_trigger else {"where": "id IN (1, 5)"}

@@ -1,4 +1,4 @@
-"""Defects of the transfer core. Each control case omits the trigger and passes."""
+"""Pulls beside cuts, drains and unreachable sources."""
 
 import time
 
@@ -25,7 +25,7 @@ KEYS = pa.table({"id": [1, 5, 7]})
 COLLECTION_SECONDS = 12
 
 
-def write_ids(client):
+def write_event_ids(client):
     client.write("events", {"id": np.arange(100_000)})
 
 
@@ -44,7 +44,7 @@ def test_drain_moves_keys_of_queued_pull(delay_seconds):
     """O2, O3, T16: an accepted pull with keys survives the removal of drained source nodes."""
     with shardwire.LocalPlatform({"mother": 4, "lab": 2}, catalog="etcd") as platform:
         mother, lab = platform.connect("mother"), platform.connect("lab")
-        write_ids(mother)
+        write_event_ids(mother)
         mother.limit_destination("lab", max_transfers=0)
         # The digest of a key set determines its two holders, so several sets cover nodes 0 and 1.
         transfers = [
@@ -120,7 +120,7 @@ def test_pull_commits_if_only_coordinator_loses_source(is_complete_cut):
 def test_repeated_refresh_joins_promptly_after_drop(keys):
     """T15, P5.a: joining a finished refresh does not wait for the client's timeout."""
     with shardwire.LocalPlatform({"mother": 2, "lab": 2}, catalog="etcd") as platform:
-        write_ids(platform.connect("mother"))
+        write_event_ids(platform.connect("mother"))
         lab = shardwire.connect(platform.get_profile_path("lab"), timeout=15)
         lab.pull("mother", "events", keys=keys).wait(30, replicated=True)
         lab.refresh("events", transfer_id="nightly").wait(30, replicated=True)
@@ -134,7 +134,7 @@ def test_repeated_refresh_joins_promptly_after_drop(keys):
 def test_deadline_bounds_pull_from_unreachable_source(keys):
     """P4.g, T7: stall_timeout and deadline bound a pull whose source is down."""
     with shardwire.LocalPlatform({"mother": 2, "lab": 2}, catalog="etcd") as platform:
-        write_ids(platform.connect("mother"))
+        write_event_ids(platform.connect("mother"))
         lab = shardwire.connect(platform.get_profile_path("lab"), timeout=20)
         for node in platform.list_nodes("mother"):
             node.kill()

@@ -5,6 +5,7 @@ import time
 import pytest
 
 import shardwire
+from tests.support.cases import with_control
 from tests.support.platforms import (
     MAX_LATENCY_SECONDS,
     collect_latencies,
@@ -13,10 +14,7 @@ from tests.support.platforms import (
 )
 from tests.transfer.pull_scenarios import write_ids
 
-pytestmark = [
-    requires_etcd,
-    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
-]
+pytestmark = [requires_etcd, with_control]
 
 
 @pytest.mark.idle_cores

@@ -5,17 +5,11 @@ import time
 import pytest
 
 import shardwire
-from tests.support.platforms import (
-    MAX_LATENCY_SECONDS,
-    collect_latencies,
-    requires_etcd,
-)
+from tests.support.cases import with_control
+from tests.support.platforms import MAX_LATENCY_SECONDS, collect_latencies, requires_etcd
 from tests.transfer.pull_scenarios import connect_to_node, write_ids
 
-pytestmark = [
-    requires_etcd,
-    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
-]
+pytestmark = [requires_etcd, with_control]
 
 
 @pytest.mark.idle_cores

@@ -6,16 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import shardwire
-from tests.support.platforms import (
-    requires_etcd,
-    wait_until,
-)
+from tests.support.cases import with_control
+from tests.support.platforms import requires_etcd, wait_until
 from tests.transfer.pull_scenarios import connect_to_node, queue_pulls
 
-pytestmark = [
-    requires_etcd,
-    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
-]
+pytestmark = [requires_etcd, with_control]
 
 
 def test_cancelled_queued_pull_reports_elapsed_time(has_trigger):

@@ -2,19 +2,12 @@
 
 import time
 
-import pytest
-
 import shardwire
-from tests.support.platforms import (
-    requires_etcd,
-    wait_for_outcome,
-)
+from tests.support.cases import with_control
+from tests.support.platforms import requires_etcd, wait_for_outcome
 from tests.transfer.pull_scenarios import connect_to_node, queue_pulls
 
-pytestmark = [
-    requires_etcd,
-    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
-]
+pytestmark = [requires_etcd, with_control]
 
 
 def test_queued_deadline_survives_rolling_restart(has_trigger):

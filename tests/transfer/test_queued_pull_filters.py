@@ -2,13 +2,11 @@
 
 import numpy as np
 import psutil
-import pytest
 
 import shardwire
-from tests.security.test_resource_guards import CLUSTER, measure_anonymous_bytes
+from tests.support.cases import with_control
+from tests.support.monitored_platform import CLUSTER, measure_anonymous_bytes
 from tests.support.platforms import requires_etcd, wait_until
-
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 
 
 @requires_etcd

@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 import pytest
 
 import shardwire
+from tests.support.cases import with_control
 from tests.support.platforms import capture_error, wait_for_outcome, wait_until
 
 CLOCK_SOURCE = """
@@ -26,7 +27,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="the clock offset needs a C compiler")
-@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+@with_control
 def test_refresh_succeeds_after_a_pull_through_a_node_with_a_fast_clock(has_trigger, tmp_path):
     """YP1, T13: the wall clock of node 1 is 30 s ahead. In the control it has no offset."""
     library = tmp_path / "clock.so"

@@ -7,18 +7,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.support.cases import with_control
 from tests.support.platforms import (
     requires_etcd,
     requires_root,
     start_shaped_platform,
     wait_for_outcome,
 )
-from tests.transfer.test_key_forwarding import connect_to_node, cut_from_source, write_ids
+from tests.transfer.pull_scenarios import connect_to_node, cut_from_source, write_ids
 
-pytestmark = [
-    requires_etcd,
-    pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"]),
-]
+pytestmark = [requires_etcd, with_control]
 
 
 @requires_root

@@ -4,12 +4,11 @@ import base64
 import os
 from datetime import UTC, datetime, timedelta
 
-import pytest
-
 import shardwire
+from tests.support.cases import with_control
 from tests.support.platforms import capture_error
 
-pytestmark = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+pytestmark = with_control
 
 
 def generate_filter(byte_count):

@@ -2,13 +2,12 @@
 
 from datetime import UTC, datetime, timedelta
 
-import pytest
-
 import shardwire
+from tests.support.cases import with_control
 from tests.support.platforms import capture_error, wait_for_outcome
 
 
-@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+@with_control
 def test_retried_refresh_keeps_rows_of_later_refresh(has_trigger):
     """XC1, T13, refresh#behavior. In the control, the later refresh has another source version."""
     with shardwire.LocalPlatform({"mother": 1, "lab": 1}, node_memory_bytes=64 << 20) as platform:

@@ -1,32 +1,10 @@
-"""Regressions from the fixes of UC1 and AC2."""
+"""Retries that use a snapshot which another pull retains."""
 
 import time
 
-import msgspec
-import numpy as np
-import pyarrow as pa
-import pytest
-
 import shardwire
-from tests.support.platforms import requires_root, wait_until
-
-with_control = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
-
-
-@requires_root
-@with_control
-def test_slow_key_upload_skips_a_full_source_node(has_trigger):
-    """WP1: the refusal arrives after KEY_TIMEOUT_SECONDS. The control has fast links."""
-    with shardwire.LocalPlatform(
-        {"mother": 4, "lab": 1}, link_mbit=20 if has_trigger else 1000, node_memory_bytes=128 << 20
-    ) as platform:
-        for node in platform.list_nodes("mother")[:2]:
-            node.kill(wipe=True)
-            node.config = msgspec.structs.replace(node.config, memory_bytes=8 << 20)
-            node.start()
-        platform.connect("mother").write("events", {"x": [1, 2]})
-        keys = pa.table({"x": np.random.default_rng(1).integers(0, 2**62, 1_300_000)})
-        platform.connect("lab").pull("mother", "events", keys=keys).cancel()
+from tests.support.cases import with_control
+from tests.support.platforms import wait_until
 
 
 @with_control

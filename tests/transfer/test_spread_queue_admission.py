@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import shardwire
+from tests.support.cases import with_control
 from tests.support.platforms import collect_latencies, requires_etcd, wait_until
 from tests.transfer.pull_scenarios import connect_to_node
 
@@ -16,7 +17,7 @@ MAX_BURST_LATENCY_SECONDS = 5
 
 @requires_etcd
 @pytest.mark.skipif("not config.getoption('full_scale')", reason="needs --full-scale")
-@pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
+@with_control
 def test_raised_limit_admits_pulls_of_all_coordinators(has_trigger):
     """XC6, P3.a, P4.b. In the control, one node coordinates all pulls."""
     with shardwire.LocalPlatform({"mother": 2, "lab": 3}, catalog="etcd") as platform:
