@@ -5,5 +5,5 @@
 - **Cause:** Found by reading the code. The check ignores a shard that was replaced meanwhile, because its
   copies were freed. Repair replaces a damaged shard just after replication ends.
 - **Fix:** The description starts again from the new version, up to three times.
-- **Limit:** A status still omits such a shard from `lost_row_count` for that one call.
+  A status, which omitted such a shard from `lost_row_count`, does the same.
 - **Test:** `tests/maintenance/test_described_losses.py`.

@@ -41,7 +41,8 @@ from shardwire.model.metadata import Shard, Version
 from shardwire.rpc.endpoint import Access, Caller
 from shardwire.store.ranges import merge_ranges
 
-_MAX_DESCRIPTION_ATTEMPTS = 3
+# Repair can replace a damaged shard during a check. Its successor lacks the same rows.
+_MAX_CHECK_COUNT = 3
 
 
 def register_control(context: ControlContext) -> None:
@@ -70,8 +71,7 @@ async def describe_array(
     context: ControlContext, request: DescribeRequest, caller: Caller
 ) -> DescribedVersion:
     await authorize_array(context, caller, "read", request.array)
-    # Repair can replace a damaged shard meanwhile. Its successor lacks the same rows.
-    for _ in range(_MAX_DESCRIPTION_ATTEMPTS):
+    for _ in range(_MAX_CHECK_COUNT):
         version, hints = await asyncio.gather(
             load_whole_version(context, caller, request.array, request.version_name),
             _load_hints(context),
@@ -133,7 +133,14 @@ async def _load_hints(context: ControlContext, silent_nodes: Iterable[int] = ())
 
 
 async def _find_losses(context: ControlContext, version: Version, hints: StoreHints) -> Losses:
-    results, _ = await _check_shards(context, version, hints)
+    results, has_replaced_shard = await _check_shards(context, version, hints)
+    for _ in range(_MAX_CHECK_COUNT - 1):
+        if not has_replaced_shard:
+            break
+        if (current := await find_version(context.catalog, version.array, None)) is None:
+            return Losses()
+        version = current
+        results, has_replaced_shard = await _check_shards(context, version, hints)
     return _merge_losses(version, results)
 
 
