@@ -12,3 +12,4 @@
   sources, are read in turns. A lazy iterator keeps its documented order, and a stall logs the
   remedy. The cases are now in `tests/arrays/test_streams.py`. See [ambiguous
   input](../ambiguous-input.md).
+- **Expected failure:** `test_lazy_iterator_of_streams_of_one_producer_does_not_block`.

@@ -141,6 +141,21 @@ def test_streams_of_one_producer_do_not_deadlock(lab, array_name, collect):
     lab.drop(array_name)
 
 
+@pytest.mark.xfail(raises=BlockingIOError, strict=True, reason="FW3: they are read in order")
+def test_lazy_iterator_of_streams_of_one_producer_does_not_block(lab, array_name):
+    started_indices = set()
+
+    def iterate_tables(index):
+        started_indices.add(index)
+        yield {"x": [index]}
+        # A producer cannot end one stream while the bounded queue of another is full.
+        if len(started_indices) < 3:
+            raise BlockingIOError(f"stream {index} waits for a stream that has not started")
+
+    lab.write_shards(array_name, (iterate_tables(index) for index in range(3)))
+    assert read_table(lab, array_name)["x"].to_pylist() == [0, 1, 2]
+
+
 @pytest.mark.parametrize("kind", ["indices", "objects", "repeated_cursor", "groups"])
 def test_streams_of_one_cursor_are_read_in_order(lab, array_name, kind):
     cursor = ({"x": [index]} for index in range(6))

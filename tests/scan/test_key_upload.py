@@ -1,11 +1,12 @@
-"""A silent node costs the hops of a key upload one timeout in all."""
+"""Key uploads beside silent nodes, each of which costs all hops one timeout together."""
 
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from shardwire.errors import NodeUnreachableError
+import shardwire
+from shardwire.errors import InvalidRequestError, NodeUnreachableError, TransferFailedError
 from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.protocol import LOST_LINKS_TEXT
 from shardwire.rpc.suspects import Suspects
@@ -66,3 +67,16 @@ def test_upload_tries_no_further_node_after_end_time():
     with pytest.raises(NodeUnreachableError):
         send_keys(client, KeyRoute(b"", ADDRESSES), np.empty(0, np.uint8), end_time=0)
     assert client.called_nodes == [0]
+
+
+@pytest.mark.xfail(raises=InvalidRequestError, strict=True, reason="CT4: it is never submitted")
+def test_pull_whose_keys_do_not_reach_the_source_has_a_record():
+    with shardwire.LocalPlatform({"mother": 1, "lab": 1}) as platform:
+        platform.connect("mother").write("events", {"id": [1, 2]})
+        platform.get_node("mother", 0).kill()
+        lab = platform.connect("lab")
+
+        with pytest.raises(TransferFailedError):
+            lab.pull("mother", "events", keys={"id": [1]}, transfer_id="keyed", deadline=1).wait()
+
+        assert lab.get_transfer("keyed").last_status.state == "failed"

@@ -7,11 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from shardwire.arrays.pins import Pin
+from shardwire.errors import OutcomeUnknownError
 from shardwire.transfer.coordinator import (
     assembling,
     attempt,
     balancing,
     delivery,
+    events,
     holdings,
     replication,
     reservations,
@@ -65,6 +67,29 @@ def test_slow_node_does_not_delay_a_partitioned_pull():
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="KP1: helpers need free memory")
 def test_slow_node_does_not_delay_a_partitioned_pull_onto_full_nodes():
     assert run_schedule(12321, is_shuffle=True) == "replicated"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="EP1: only collection frees them")
+def test_node_that_leaves_an_unrecorded_plan_frees_its_rows(monkeypatch):
+    # This seed draws no fault, and leaves three nodes enough memory for all rows.
+    simulated = Schedule(289).platform
+    send_command, omitted_node = simulated._send_command, len(simulated.workers) - 1
+
+    def lose_early_plan(coordinator, command):
+        if not (isinstance(command, events.SaveRecord) and command.record.is_plan_early):
+            return send_command(coordinator, command)
+        simulated.catalog.update_member(omitted_node, is_draining=True)
+        error = OutcomeUnknownError("the call timed out")
+        simulated.schedule_call(1.0, simulated._send_reply, coordinator, command, error)
+
+    monkeypatch.setattr(simulated, "_send_command", lose_early_plan)
+    simulated.start_coordinator(0)
+    simulated.run_until(60.0, lambda: False)
+
+    holders = {node for shard in simulated.catalog.shards for node in shard.extent_holders}
+    if omitted_node in holders or not simulated.catalog.record.status.is_replicated:
+        pytest.fail(f"the transfer did not finish without node {omitted_node}")
+    assert simulated.workers[omitted_node].held_bytes == 0
 
 
 def test_schedules_with_a_loose_bound_have_no_violation(monkeypatch):
