@@ -1,8 +1,10 @@
 """`shardwire run` starts a cluster, runs the command and removes everything."""
 
 import os
+import select
 import shutil
 import signal
+import socket
 import stat
 import subprocess
 import time
@@ -50,6 +52,19 @@ def test_every_rank_exits_with_the_status_of_the_command(site, host_indices):
     assert (output, errors) == (f"{len(ranks)} {count_selected_rows(site)}\n", "")
     assert [rank.wait(30) for rank in ranks] == [7] * len(ranks)
     assert site.list_leftovers() == site.mother.list_outbound() == []
+
+
+def test_etcd_ignores_the_proxy_of_the_job(site, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        monkeypatch.setenv("https_proxy", f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        # A member with a host name listens on 0.0.0.0, which Go does not exempt from the proxy.
+        ranks = site.start_job(PULL, ["localhost", site.hosts[0]])
+
+        readable, _, _ = select.select([proxy, ranks[0].stdout], [], [], 240)
+
+        assert readable == [ranks[0].stdout]
+        assert ranks[0].communicate(timeout=60)[0] == f"2 {count_selected_rows(site)}\n"
+        assert [rank.wait(30) for rank in ranks] == [0, 0]
 
 
 @pytest.mark.skipif(shutil.which("mpirun") is None, reason="Open MPI is not installed")

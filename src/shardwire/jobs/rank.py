@@ -21,7 +21,7 @@ from shardwire.jobs.options import (
 from shardwire.jobs.provisioning import ETCD_CONFIG_PATH
 from shardwire.jobs.rendezvous import End, Join, Link, Setup, Started, Stopped, wait_for_leader
 from shardwire.local.cleanup import CleanupProcess
-from shardwire.local.etcd import require_etcd
+from shardwire.local.etcd import build_etcd_environment, require_etcd
 from shardwire.local.resources import reserve_port
 from shardwire.node.host_checks import check_memory_budget
 from shardwire.system.host_limits import count_cores
@@ -161,6 +161,7 @@ class _Rank:
             process = await asyncio.create_subprocess_exec(
                 *command,
                 cwd=directory,
+                env=build_etcd_environment() if name == "etcd" else None,
                 stdin=asyncio.subprocess.DEVNULL,
                 stdout=sys.stderr,
                 start_new_session=True,

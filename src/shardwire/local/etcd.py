@@ -50,6 +50,11 @@ def find_etcd() -> Path | None:
     return None if executable is None else Path(executable)
 
 
+def build_etcd_environment() -> dict[str, str]:
+    """With `https_proxy`, a member would reach its peers and its own gRPC port through that."""
+    return os.environ | {"NO_PROXY": "*"}
+
+
 def require_etcd() -> Path:
     if (executable := find_etcd()) is None:
         raise InvalidRequestError(
@@ -125,7 +130,8 @@ class EtcdCluster:
         # Idle Go scheduler threads spin, and would take CPU time from the nodes on this machine.
         max_thread_count = max(1, count_cores() // _CORES_PER_THREAD)
         thread_count = min(1 + node_count // _NODES_PER_THREAD, max_thread_count)
-        spawn = partial(spawn, env=os.environ | {"GOMAXPROCS": str(thread_count), "GOGC": "200"})
+        go_options = {"GOMAXPROCS": str(thread_count), "GOGC": "200"}
+        spawn = partial(spawn, env=build_etcd_environment() | go_options)
         self.members: list[EtcdMember] = []
         for (name, peer_url), endpoint in zip(peer_urls.items(), self.endpoints, strict=True):
             options = shared_options | {
