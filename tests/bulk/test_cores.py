@@ -7,6 +7,7 @@ import pytest
 
 import shardwire
 from shardwire.bulk.cores import bind_to_core
+from shardwire.scan.scheduler import Scheduler
 from tests.transfer.support import assert_array_equal, build_noise
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -26,6 +27,18 @@ def test_only_a_node_that_owns_its_cores_binds_threads():
         bound, unbound = pool.map(list_nested_affinities, [len(CORES), len(CORES) - 1])
     assert bound == [{CORES[0]}, {CORES[-1]}, set(CORES)]
     assert unbound == [set(CORES)] * 3
+
+
+@pytest.mark.skipif(len(CORES) < 2, reason="needs two cores")
+def test_scheduler_thread_does_not_inherit_the_core_of_a_bound_thread():
+    job = Scheduler(1, 1 << 20).get_job("tenant", "job")
+
+    def get_task_affinity():
+        with bind_to_core(-1, len(CORES)):
+            return job.submit_task(lambda: os.sched_getaffinity(0)).result()
+
+    with ThreadPoolExecutor(1) as pool:
+        assert pool.submit(get_task_affinity).result() == os.sched_getaffinity(os.getpid())
 
 
 def test_first_pull_onto_many_cores_uses_several_processes():

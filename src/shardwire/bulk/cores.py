@@ -59,6 +59,11 @@ def bind_to_core(core_index: int, max_process_count: int) -> Iterator[None]:
         _set_affinity(os.sched_getaffinity(os.getpid()) if outer_core is None else [outer_core])
 
 
+def unbind_thread() -> None:
+    """A new thread inherits the single core of one that starts it inside `bind_to_core`."""
+    _set_affinity(os.sched_getaffinity(os.getpid()))
+
+
 def _set_affinity(cores: Collection[int]) -> None:
     """Unlike os.sched_setaffinity, this releases the GIL while the thread moves."""
     mask = sum(1 << core for core in cores).to_bytes(8 * (max(cores) // 64 + 1), "little")

@@ -24,6 +24,7 @@ from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 
+from shardwire.bulk.cores import unbind_thread
 from shardwire.concurrency.locks import create_short_lock
 from shardwire.concurrency.threads import get_thread_cpu_seconds
 from shardwire.concurrency.working_memory import Reservation, WorkingMemory
@@ -245,6 +246,7 @@ class Scheduler:
                 self._wake_thread()
 
     def _run_tasks(self) -> None:
+        unbind_thread()
         while True:
             self._run_next_task()
 
