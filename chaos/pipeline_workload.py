@@ -7,7 +7,6 @@ has `if_version`, so repeating it after an unknown outcome decides that outcome.
 import itertools
 import json
 import random
-import threading
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -52,7 +51,7 @@ class Pipeline:
         # By name: the request, the tag that it names, and the expected rows.
         self._slices: dict[str, tuple[Slice, str | None, pa.Table]] = {}
 
-    def run_steps(self, row_count: int, stop: threading.Event) -> None:
+    def run_steps(self, row_count: int, is_stopped: Callable[[], bool]) -> None:
         """Raise AssertionError at the first violation."""
         self._row_count = row_count
         self._table = self._generate_rows(row_count)
@@ -67,7 +66,7 @@ class Pipeline:
             self._derive_array: 1,
             self._check_source: 1,
         }
-        while not stop.is_set():
+        while not is_stopped():
             [step] = self._random.choices(list(weights), list(weights.values()))
             (step if self._slices else self._pull_slice)()
 
@@ -212,6 +211,11 @@ class Pipeline:
         )
         name, tag = self._generate_name(), choose([None, None, None, *self._tags])
         options = request.build_arguments() | {"name": name, "version": tag, "transfer_id": name}
+        for other_name, (other, _, _) in self._slices.items():
+            if len(other.partition_by) == len(request.partition_by) > 0:
+                options |= {"colocate_with": other_name, "partition_count": None}
+                request = replace(request, partition_count=other.partition_count)
+        self.counts["colocated pulls"] += "colocate_with" in options
         transfer = self._call(self._destination.pull, "source", self.name, **options)
         self._complete_transfer(transfer, name, request, tag)
 

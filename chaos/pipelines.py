@@ -74,7 +74,7 @@ def _run_faults(
 ) -> list[str]:
     stop = threading.Event()
     with ThreadPoolExecutor(len(pipelines)) as pool:
-        futures = [pool.submit(each.run_steps, _ROW_COUNT, stop) for each in pipelines]
+        futures = [pool.submit(each.run_steps, _ROW_COUNT, stop.is_set) for each in pipelines]
         try:
             profile = replace(_PROFILE, fault_count=fault_count)
             Injector(platform, [], directory).inject_faults(seed, profile)
