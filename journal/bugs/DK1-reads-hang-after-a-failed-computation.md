@@ -18,7 +18,7 @@ The failed computation was a coincidence.
 
 The original hang has no native stack, so the identity of the two is inferred from their symptoms.
 
-**Fix.** `shardwire.dask` disables collections during the call, as later releases of Python 3.11 do (`client/frame_guard.py`).
+**Fix.** A client in a process that has imported `distributed` disables collections during the call, as later releases of Python 3.11 do (`client/frame_guard.py`).
 
 **Wrong guess.** A pin's finalizer starts a thread, which would also deadlock there. But the reproduction needs no finalizer of ours, so
 moving that work to the lease's thread would not have fixed it. Turning off the profiler would have helped only the tests.

@@ -14,7 +14,6 @@ from shardwire.arrays.compatibility import get_plain_form
 from shardwire.arrays.messages import MAX_STAGED_SHARD_COUNT, WriteMode
 from shardwire.client.arguments import convert_argument, convert_columns
 from shardwire.client.client import Client
-from shardwire.client.frame_guard import install_frame_guard
 from shardwire.client.pinning import PinnedVersion
 from shardwire.client.sources import convert_data
 from shardwire.errors import InvalidRequestError
@@ -35,9 +34,6 @@ with require_extra("dask"):
 # Readers need no kernels.
 if TYPE_CHECKING:
     from shardwire.client.staged_write import ShardResult, WriteHandle
-
-# A worker imports this module when it unpickles its first task.
-install_frame_guard()
 
 _CLEARING_DELAY_SECONDS = 1.0
 _CASTABLE_KINDS = (

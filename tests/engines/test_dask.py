@@ -156,7 +156,9 @@ def test_failed_computation_releases_the_pin(lab, array_name, scheduler_client):
 
 SAMPLING_PROGRAM = """
 import gc, sys, threading
-import shardwire.dask
+import distributed, shardwire
+
+shardwire.connect(sys.argv[1])
 
 def sample_frames():
     gc.enable()
@@ -176,8 +178,9 @@ assert threading.get_ident() in frames and gc.isenabled()
 """
 
 
-def test_profiler_does_not_deadlock_with_a_thread_that_starts_during_a_collection():
-    subprocess.run([sys.executable, "-c", SAMPLING_PROGRAM], check=True, timeout=120)
+def test_profiler_does_not_deadlock_with_a_thread_that_starts_during_a_collection(platform):
+    command = [sys.executable, "-c", SAMPLING_PROGRAM, platform.get_profile_path("lab")]
+    subprocess.run(command, check=True, timeout=120)
 
 
 def test_tasks_prefer_their_hosts(lab, array_name, cluster, scheduler_client, monkeypatch):

@@ -15,6 +15,7 @@ from shardwire.client.backups import BackupCommands
 from shardwire.client.cluster import ClusterCommands
 from shardwire.client.column_changes import ColumnCommands
 from shardwire.client.fork_guard import check_fork_imports
+from shardwire.client.frame_guard import install_frame_guard
 from shardwire.client.profile_credentials import ProfileCredentials
 from shardwire.client.profiles import Profile, find_profile, load_profile
 from shardwire.client.query import QueryCommands
@@ -50,6 +51,7 @@ class Client(
         profile_path: Path | None = None,
     ) -> None:
         """New connections trust the CA certificates that `profile_path` has at that time."""
+        install_frame_guard()
         self._profile_path = profile_path
         timeout = convert_argument("timeout", timeout, Timeout)
         self.profile = profile

@@ -24,5 +24,5 @@ def _get_frames_without_collection() -> dict[int, FrameType]:
 
 def install_frame_guard() -> None:
     """Since Python 3.12, an allocation never runs a collection."""
-    if sys.version_info < (3, 12):
+    if sys.version_info < (3, 12) and "distributed" in sys.modules:
         sys._current_frames = _get_frames_without_collection
