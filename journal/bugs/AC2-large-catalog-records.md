@@ -11,7 +11,7 @@
   the slice once if its version is retired. Checkpoints read large values in pages of about 1 MiB.
 - **Failed attempts:** Compressing the records, which does not help a random filter.
 - **Test:** `tests/catalog/test_long_slices.py`, and the `*_do_not_exhaust_the_catalog` cases in
-  `tests/defects/`.
+  `tests/overload/test_request_memory.py`.
 - **Cost:** Two new kinds of catalog record, and compressed records (first byte 0x81), which earlier
   releases cannot read. Their records open unchanged. If a forced recovery loses a request but not
   its transfer's record, that transfer can neither continue nor be retried.

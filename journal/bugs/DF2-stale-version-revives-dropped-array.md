@@ -18,5 +18,5 @@ version can return only as a fork. See `tests/cluster/test_override.py`.
 - **Rejected fixes:** Deleting the stale version, because an error in the evidence would lose rows.
   Renaming whenever the replay deleted the pointer, because that misses a truncated drop, and
   renames an array that one history changed and the other dropped.
-- **Tests:** `test_stale_checkpoint_does_not_revive_dropped_array` and `tests/cluster/test_forks.py`.
+- **Tests:** `tests/cluster/test_override.py`.
 - **Cost:** A merge compares each pair of checkpoints. No stored format changes.

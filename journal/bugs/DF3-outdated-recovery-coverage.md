@@ -12,5 +12,5 @@ deleted, so none can be outdated. See `tests/cluster/test_override.py`.
 - **What remains:** If no answering node has a copy, the needless forks still appear.
 - **Rejected fix:** Always writing a new record. A node that has been silent since the first
   recovery would then free the versions that this recovery missed.
-- **Test:** `test_second_recovery_replaces_coverage_of_returned_node`.
+- **Tests:** `tests/cluster/test_override.py`.
 - **Cost:** Two messages when such a node returns.

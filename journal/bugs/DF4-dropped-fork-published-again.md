@@ -7,5 +7,5 @@
 - **Fix:** The transaction also writes `published-forks/NAME@fork-ID`, and requires its absence.
 - **Rejected fix:** Raising the array's revision in the other nodes' coverage records. That could
   omit a different version, since revisions of two histories are not comparable.
-- **Test:** `test_second_returning_node_does_not_publish_dropped_fork`.
+- **Tests:** `tests/cluster/test_override.py`.
 - **Cost:** One empty key for each such fork, which is never deleted.

@@ -26,10 +26,6 @@ With [one history for each epoch](../single-history.md) it does, and the merge i
 - **Rejected fix:** Concatenating the appends of both histories. That is exact only if neither
   deleted or updated rows. Truncated logs do not show this, appends rewrite the last shard's
   manifest, and compaction can discard row lineage. No order would match both histories' reads.
-- **Tests:** `test_two_nodes_refuse_older_etcd_copy`,
-  `test_forced_recovery_merges_checkpoints_of_both_histories`,
-  `test_recovery_keeps_both_versions_of_an_array`,
-  `test_recovery_reads_history_of_silent_node_from_etcd` and `tests/cluster/test_forks.py`. The
-  expected failure `test_array_keeps_appends_of_both_histories` shows what remains.
+- **Tests:** `tests/cluster/test_single_history.py` and `tests/cluster/test_override.py`.
 - **Cost:** One more read in each confirmation, and two more fields in `catalog-state`. Recovery
   reads the whole old copy. An array and its forks are repaired one at a time.

@@ -18,7 +18,6 @@ compares its state, and the others keep the fork's blocks meanwhile. See `tests/
   refuses and names the missing node. The comparison uses revisions, so it can omit a version if the
   silent node also wrote to an old copy of etcd (FS3) that was emptied before the recovery.
 - **Failed attempts:** None.
-- **Tests:** `test_returning_node_keeps_versions_that_recovery_missed`. The expected failure
-  `test_forced_recovery_names_array_without_commit_copy` shows what remains.
+- **Tests:** `tests/cluster/test_override.py`.
 - **Cost:** One key under `recovery-coverage/` for each silent node, until it returns. One more
   catalog read for each checkpoint. A fork has lost rows where only other nodes held its blocks.

@@ -6,5 +6,5 @@
 - **Cause:** FS3's check compared the old ID's commits with the new ID's writer slots.
 - **Fix:** An ID without slots reports no fork.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_forked_histories.py`.
+- **Tests:** `tests/cluster/test_reused_state.py`.
 - **Cost:** A copy from before a node's first start is not detected by that node's slots.

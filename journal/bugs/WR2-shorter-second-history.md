@@ -10,5 +10,5 @@ and the merge is deleted. `tests/cluster/test_single_history.py` replaces the te
 - **Fix:** Recovery also infers a fork from a logged commit that the checkpoint should cover but
   contradicts.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_forked_histories.py`.
+- **Tests:** `tests/cluster/test_single_history.py`.
 - **Cost:** It misses a second history whose logs have only new keys.

@@ -8,5 +8,5 @@ and the merge is deleted. `tests/cluster/test_single_history.py` replaces the te
 - **Cause:** Only etcd had the fork's revision.
 - **Fix:** The node that finds the fork also saves it, and reports it to recovery.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_forked_histories.py`.
+- **Tests:** `tests/cluster/test_single_history.py`.
 - **Cost:** One more field in `catalog-state` and in a message.

@@ -10,6 +10,6 @@ and the merge is deleted. `tests/cluster/test_single_history.py` replaces the te
 - **Fix:** The newest 1,000 entries of each node's checkpoint are compared too. The fork is at the
   last write that both histories share.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_fork_variants.py`.
+- **Tests:** `tests/cluster/test_single_history.py`.
 - **Cost:** Each node's answer to a recovery is larger by those keys. An array that one history
   dropped can return, listed as unverified.

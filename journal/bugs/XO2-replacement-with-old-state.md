@@ -5,5 +5,5 @@
 - **Cause:** The old ID's last commit was compared with the new ID's writer slots.
 - **Fix:** `catalog-state` has the node's ID, and commits under another ID are ignored.
 - **Failed attempts:** None.
-- **Test:** `tests/defects/test_fork_variants.py`.
+- **Tests:** `tests/cluster/test_reused_state.py`.
 - **Cost:** Two more optional fields in `catalog-state`.

@@ -19,7 +19,6 @@ dropped beside a silent node too. See `tests/cluster/test_single_history.py`.
   both histories by coincidence, and too high an estimate would delete an array that only one
   history created. Tombstones would add a key for each drop, and would still not show whether the
   other history's version precedes the dropped one.
-- **Tests:** `test_merge_of_histories_keeps_drop` and `tests/cluster/test_forks.py`. The case with a
-  silent node is expected to fail.
+- **Tests:** `tests/cluster/test_single_history.py`.
 - **Cost:** With etcd, one key of about 60 bytes under `history-markers/` whenever a node starts or
   regains the catalog while a member is down. Only a recovery deletes them.

@@ -54,12 +54,6 @@ def cut_clusters(platform, *clusters):
     )
 
 
-def get_receiver(platform, cluster, transfer):
-    """Return a node of cluster other than the coordinator, if the status names one."""
-    nodes = platform.list_nodes(cluster)
-    return nodes[(getattr(transfer.get_status(), "coordinator", 0) + 1) % len(nodes)]
-
-
 def wait_until(condition, timeout):
     """Return whether condition() became true within timeout seconds."""
     deadline = time.monotonic() + timeout
@@ -101,15 +95,6 @@ def assert_readable(client, name, expected, timeout):
 
 def list_processes(platform, cluster):
     return [psutil.Process(pid) for node in platform.list_nodes(cluster) for pid in node.pids]
-
-
-def measure_busy_cores(processes, seconds):
-    def get_cpu_seconds():
-        return sum(sum(process.cpu_times()[:2]) for process in processes)
-
-    initial_cpu_seconds = get_cpu_seconds()
-    time.sleep(seconds)
-    return (get_cpu_seconds() - initial_cpu_seconds) / seconds
 
 
 def measure_seconds(operation):
