@@ -39,8 +39,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
 class Release(Struct, frozen=True, order=True, omit_defaults=True):
     """Nodes that differ in these could give different answers."""
 
-    # The defaults describe a node whose heartbeat has no release.
-    shardwire: str = "(0.3.0 or earlier)"
+    shardwire: str
     tzdata: str = "(unknown)"
     # Nodes with different cluster secrets refuse each other's tickets.
     secret_id: str = ""

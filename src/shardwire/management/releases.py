@@ -21,7 +21,6 @@ from shardwire.cluster.release import OWN_RELEASE as OWN_RELEASE
 from shardwire.context import ControlContext
 from shardwire.errors import (
     CatalogUnavailableError,
-    InvalidRequestError,
     NodeUnreachableError,
     OutcomeUnknownError,
     ShardwireError,
@@ -46,9 +45,6 @@ async def _fetch_release(context: ControlContext, member: Member) -> Release | N
         return await context.rpc.call_control(
             member.address, GET_RELEASE, Empty(), timeout=_TIMEOUT_SECONDS
         )
-    except InvalidRequestError:
-        # The node lacks the endpoint.
-        return Release()
     except ShardwireError as error:
         return OTHER_PROTOCOL if is_version_mismatch(error) else None
 

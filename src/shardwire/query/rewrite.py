@@ -121,11 +121,7 @@ class MutationPlan(ExtentPlan):
         return replacements
 
 
-def _get_text_length(mutation: Mutation) -> int:
-    return len(mutation.where or "") + sum(len(text) for _, text in mutation.assignments or ())
-
-
-@cache_compilation(get_schema_key=bytes, get_length=_get_text_length)
+@cache_compilation(get_schema_key=bytes, get_length=lambda mutation: mutation.text_length)
 def compile_mutation(mutation: Mutation, serialized_schema: bytes) -> ExtentPlan:
     """The plan of a mutation with staged rows does not have them yet: see load_plan."""
     schema, rows = deserialize_schema(serialized_schema), mutation.rows
