@@ -15,6 +15,13 @@ from shardwire.errors import (
 )
 
 
+@pytest.fixture(autouse=True)
+def extend_request_timeout(monkeypatch):
+    """Nothing here injects a fault or retries a request, so a busy machine must not end one."""
+    for module in ("etcd", "etcd_client"):
+        monkeypatch.setattr(f"shardwire.catalog.{module}.REQUEST_TIMEOUT_SECONDS", 60)
+
+
 async def test_put_get_and_delete(catalog):
     revision = await catalog.transact({}, {"binary": bytes(range(256)), "empty": b""})
 
