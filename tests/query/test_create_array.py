@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import duckdb
+import polars as pl
 import pyarrow as pa
 import pytest
 
@@ -233,3 +234,28 @@ def test_command_creates_an_array(platform, client):
     assert main(["create-array", "result", WRITTEN_QUERIES[0], *options]) == 0
 
     assert client.describe("result").partition_by == ["site"]
+
+
+@pytest.mark.parametrize(
+    ("columns", "message"),
+    [
+        ("nullif(id, 1) AS id", "'id' is not nullable"),
+        ("id, optional AS required", "'required' has an invalid value"),
+        ("id, upper(level) AS level", "Enum without the value 'LOW'"),
+    ],
+)
+def test_append_refuses_values_that_the_schema_excludes(client, columns, message):
+    levels = pa.table(pl.DataFrame({"level": pl.Series(["low"], dtype=pl.Enum(["low"]))}))
+    fields = [
+        pa.field("id", pa.int64(), nullable=False),
+        pa.field("required", pa.struct([pa.field("x", pa.int64(), nullable=False)])),
+        pa.field("optional", pa.struct({"x": pa.int64()})),
+        levels.field("level"),
+    ]
+    client.write("result", pa.table([[1], [{"x": 1}], [{"x": None}], levels[0]], pa.schema(fields)))
+
+    with pytest.raises(shardwire.InvalidRequestError, match=message):
+        client.create_array("result", f"SELECT {columns} FROM result", mode="append")
+
+    client.create_array("result", "SELECT * FROM result", mode="append")
+    assert pl.DataFrame(client.read("result"))["level"].to_list() == ["low", "low"]

@@ -45,10 +45,14 @@ def validate_inline_rows(rows: InlineRows, ticket: WriteTicket) -> list[Block]:
     check_user_values(blocks, schema)
     if (logical_bytes := sum(map(get_logical_bytes, received))) != rows.logical_bytes:
         raise InvalidRequestError(f"the blocks have {logical_bytes=}, not {rows.logical_bytes}")
+    check_enum_blocks(blocks, schema)
+    return blocks
+
+
+def check_enum_blocks(blocks: Sequence[Block], schema: pa.Schema) -> None:
     for block, field in zip(blocks, schema, strict=True):
         if find_enum_key(field):
             check_enum_values(field, decode_column(block, pa.large_binary()))
-    return blocks
 
 
 def check_user_values(blocks: Sequence[Block], schema: pa.Schema) -> None:

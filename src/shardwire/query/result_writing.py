@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from shardwire.arrays import layout
 from shardwire.arrays.messages import ExtentProof, OrderingProof, StagedShard, WriteTicket
 from shardwire.arrays.ordering import build_ordering
+from shardwire.arrays.received_blocks import check_enum_blocks, check_user_values
 from shardwire.arrays.worker import create_uploader, save_staged_shard, verify_ticket
 from shardwire.context import WorkerContext
 from shardwire.encoding import SIZE, BlockTable, build_table, encode_batch, list_blocks
@@ -109,6 +110,9 @@ def _upload_buckets(
             bounds = measure_key_bounds(extents, schema, order.sort_keys[0].column_index)
         for index in range(len(extents.entries)):
             blocks = list_blocks(extents, index)
+            # An append has the array's schema, which can allow fewer values than the query's.
+            check_user_values(blocks, schema)
+            check_enum_blocks(blocks, schema)
             staged = uploader.upload_extent(blocks, owner, bucket_index, skips_full_nodes=True)
             proofs = [context.signer.verify(each, ExtentProof) for each in staged.proofs]
             if bounds:
