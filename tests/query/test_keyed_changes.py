@@ -9,7 +9,12 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
-from shardwire import InvalidRequestError, VersionChangedError
+from shardwire import (
+    InsufficientMemoryError,
+    InvalidRequestError,
+    LocalPlatform,
+    VersionChangedError,
+)
 from shardwire.limits import MAX_KEY_COUNT
 from shardwire.sample_data import generate_events
 from tests.arrays.helpers import read_table
@@ -239,3 +244,16 @@ def test_concurrent_upserts_insert_each_key_once(mother, array_name):
     assert len(set(actual["id"].to_pylist())) == len(actual) == 50_025
     assert actual["v"][7] == actual["v"][40_000]
     assert mother.describe(array_name).row_count == 50_045
+
+
+def test_copies_of_an_upserted_value_have_the_memory_limit_of_an_update():
+    with LocalPlatform({"lab": 1}, node_memory_bytes=256 << 20) as platform:
+        client, value = platform.connect("lab"), bytes(1 << 20)
+        client.write("rows", {"key": [1] * 300 + [2] * 3, "value": [b""] * 303})
+        version = client.describe("rows").version
+
+        with pytest.raises(InsufficientMemoryError, match="above the memory limit"):
+            client.upsert("rows", {"key": [1], "value": [value]}, on="key")
+
+        result = client.upsert("rows", {"key": [2], "value": [value]}, on="key", if_version=version)
+        assert result.updated_row_count == 3

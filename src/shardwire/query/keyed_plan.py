@@ -25,6 +25,7 @@ from shardwire.encoding import (
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import Filter, compile_filter, resolve_columns
 from shardwire.expressions.conditions import And, HasKey
+from shardwire.expressions.expression import check_value_bytes
 from shardwire.expressions.key_index import KeyIndex, list_key_ranges
 from shardwire.expressions.rows import GetBlock
 from shardwire.expressions.subsets import build_key_test, resolve_key_columns
@@ -35,7 +36,7 @@ from shardwire.model.metadata import Extent
 from shardwire.model.schema import get_field_id
 from shardwire.query.column_plan import widen_block
 from shardwire.query.extent_plan import ExtentPlan, RewrittenBlocks, Steps
-from shardwire.query.patching import decode_values, replace_values
+from shardwire.query.patching import decode_values, measure_taken_bytes, replace_values
 from shardwire.scan.key_format import build_plain_schema
 
 
@@ -146,6 +147,9 @@ class UpsertPlan(ExtentPlan):
         row_count = base.row_count + base.deleted_count
         key_blocks = gather_blocks([(list(map(get_block, self._key_columns)), indices)])
         matched_rows = self._index.find_keys(key_blocks)
+        # A key can match any number of rows, and each gets a copy of its values.
+        taken_bytes = measure_taken_bytes(self._values, matched_rows)
+        check_value_bytes(taken_bytes - self._values.get_total_buffer_size())
         blocks = {index: get_block(index) for index in sorted(self.assigned_indices)}
         changed = blocks and replace_values(
             blocks, self.schema, indices, self._values.take(matched_rows)

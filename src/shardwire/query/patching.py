@@ -35,6 +35,20 @@ def decode_values(blocks: Sequence[Block], stored_types: Sequence[pa.DataType]) 
     return pa.record_batch(decode_blocks(blocks, types), [""] * len(types))
 
 
+def measure_taken_bytes(values: pa.RecordBatch, indices: Indices) -> int:
+    """Return the size of `values.take(indices)`. `values` is from decode_values, and has rows."""
+    byte_count = 0
+    for column in values.columns:
+        if column.type == pa.large_binary():
+            offsets = np.frombuffer(
+                column.buffers()[1], np.int64, len(column) + 1, 8 * column.offset
+            )
+            byte_count += int((offsets[indices + 1] - offsets[indices]).sum())
+        else:
+            byte_count += column.get_total_buffer_size() * len(indices) // len(column)
+    return byte_count
+
+
 def splice_rows(
     blocks: Sequence[Block], indices: Indices | None, patches: Sequence[Block]
 ) -> list[Block]:
