@@ -28,7 +28,7 @@ from shardwire.errors import (
 )
 from shardwire.model.foreign_metadata import remove_stale_metadata
 from shardwire.model.metadata import generate_id
-from shardwire.model.schema import deserialize_schema, get_fixed_size
+from shardwire.model.schema import deserialize_schema, get_null_size
 from shardwire.model.subset import Subset
 from shardwire.scan.chunks import MAX_CHUNK_RANGE_COUNT, ChunkRequest
 from shardwire.scan.fetch import get_count_timeout, list_pieces
@@ -146,7 +146,7 @@ class _Scan:
         schema = remove_stale_metadata(schema)
         self.schema = hide_dictionaries(schema)
         # A null vector has its full size in Arrow, although it has almost no logical bytes.
-        self.row_bytes = sum(map(get_fixed_size, self.schema.types))
+        self.row_bytes = sum(map(get_null_size, self.schema.types))
         self._restorer = DictionaryRestorer(schema)
         self._failure_count = 0
         # The shard that is being read, and how many of its selected rows were yielded.

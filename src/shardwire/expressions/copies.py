@@ -8,10 +8,11 @@ import pyarrow as pa
 from sqlglot import exp
 
 from shardwire.concurrency.working_memory import reserve_working_memory
-from shardwire.encoding import Block, get_logical_bytes
+from shardwire.encoding import Block, get_logical_bytes, get_statistics
 from shardwire.expressions.columns import ColumnResolver
 from shardwire.expressions.compiler import split_terms
 from shardwire.expressions.rows import BlockRows
+from shardwire.model.schema import get_null_size
 
 MAX_EVALUATION_BYTES = 64 << 20
 
@@ -83,6 +84,7 @@ def _measure_node_literals(root: exp.Expr) -> int:
 
 
 def count_fitting_rows(
+    schema: pa.Schema,
     blocks: Mapping[int, Block],
     row_count: int,
     copy_counts: Mapping[int, int],
@@ -90,9 +92,14 @@ def count_fitting_rows(
 ) -> int:
     """Return how many rows can be evaluated together, if `blocks` have `row_count` rows.
 
-    This reserves the working memory for their copies.
+    This reserves the working memory for their copies, and for nulls that only Arrow stores.
     """
-    copied_bytes = row_count * literal_bytes + sum(
+    null_bytes = sum(
+        size * (1 + copy_counts.get(index, 0))
+        for index, block in blocks.items()
+        if (size := get_null_size(schema.field(index).type)) and get_statistics(block).null_count
+    )
+    copied_bytes = row_count * (literal_bytes + null_bytes) + sum(
         count * get_logical_bytes(blocks[index])
         for index, count in copy_counts.items()
         if index in blocks

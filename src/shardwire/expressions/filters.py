@@ -133,7 +133,7 @@ class Filter:
             blocks_by_index = dict(zip(self.column_indices, blocks, strict=True))
             row_count = int(counts[extent])
             max_row_count = count_fitting_rows(
-                blocks_by_index, row_count, self._copy_counts, self._literal_bytes
+                self._schema, blocks_by_index, row_count, self._copy_counts, self._literal_bytes
             )
             indices: Indices | None = None
             for term in self._arrow_terms:

@@ -123,6 +123,17 @@ def get_fixed_size(data_type: pa.DataType) -> int:
     return 0
 
 
+def get_null_size(data_type: pa.DataType) -> int:
+    """Return the Arrow bytes of a null that are in neither its block nor its logical bytes."""
+    if not is_nested_type(data_type):
+        return get_fixed_size(data_type)
+    if not isinstance(data_type, pa.StructType | pa.FixedSizeListType):
+        return 0
+    # Any other child has a value or an offset of about this size.
+    sizes = (get_null_size(field.type) or 8 for field in list_child_fields(data_type))
+    return sum(sizes) * int(getattr(data_type, "list_size", 1))
+
+
 def has_string_blocks(data_type: pa.DataType) -> bool:
     return is_string_type(data_type) or get_fixed_size(data_type) > 0 or is_nested_type(data_type)
 
@@ -180,7 +191,7 @@ def validate_schema(schema: pa.Schema) -> None:
             "dictionary cannot be nested"
         )
     for field in schema:
-        size = get_fixed_size(field.type)
+        size = get_null_size(field.type)
         check_limit(f"byte count of a value of column {field.name!r}", size, MAX_VALUE_BYTES)
     serialize_schema(schema)
 

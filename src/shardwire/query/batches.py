@@ -60,6 +60,6 @@ class RowBatch:
             blocks = dict(zip(self.column_indices, list_blocks(table, position), strict=True))
             indices = list_selected_rows(self.selections, position)
             rows = BlockRows(self.schema, blocks.__getitem__, row_count, indices)
-            fitting_count = count_fitting_rows(blocks, row_count, self.copy_counts)
+            fitting_count = count_fitting_rows(self.schema, blocks, row_count, self.copy_counts)
             for start, subset in split_rows(rows, min(self.max_row_count, fitting_count)):
                 yield position, start, subset

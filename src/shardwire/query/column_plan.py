@@ -20,6 +20,7 @@ from shardwire.encoding import (
     decode_column,
     encode_column,
     get_row_count,
+    get_statistics,
     measure_selections,
     verify_blocks,
 )
@@ -31,9 +32,10 @@ from shardwire.manifest.bounds import remap_bounds
 from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows, load_live_rows
 from shardwire.manifest.lineage import get_ancestry, get_lineage
 from shardwire.model.metadata import Extent
-from shardwire.model.schema import deserialize_schema
+from shardwire.model.schema import deserialize_schema, get_null_size
 from shardwire.query import messages
 from shardwire.query.extent_plan import Derivation, ExtentPlan, RewrittenBlocks, Steps
+from shardwire.query.patching import splice_rows
 from shardwire.scan.messages import ExtentBatch
 from shardwire.store import BlockStore
 
@@ -94,6 +96,15 @@ def widen_block(
         return block
     if pa.types.is_null(field.type):
         return encode_nulls(target, get_row_count(block))
+    if get_null_size(field.type) and get_statistics(block).null_count:
+        # In Arrow, each null would take the size of a value.
+        packed = decode_column(block, pa.large_binary())
+        packed = packed if sources is None else packed.take(sources)
+        nulls, indices = encode_nulls(target, len(packed)), np.flatnonzero(packed.is_valid())
+        if not len(indices):
+            return nulls
+        patch = widen_block(encode_column(packed.drop_null()), field, target)
+        return splice_rows([nulls], indices.astype(np.int32), [patch])[0]
     values = decode_column(block, get_plain_form(field.type))
     with report_evaluation_errors(f"column {field.name!r} as {target}"):
         return encode_column(

@@ -17,12 +17,13 @@ from shardwire.arrays.categories import (
     merge_categories,
     record_categories,
 )
-from shardwire.encoding import Block, Indices, encode_column
+from shardwire.encoding import Block, Indices, encode_column, gather_blocks
 from shardwire.errors import InvalidRequestError
 from shardwire.expressions import Filter, resolve_columns
 from shardwire.expressions.caching import cache_compilation
 from shardwire.expressions.casts import build_assignment, convert_array
 from shardwire.expressions.compiler import Compiler
+from shardwire.expressions.copies import count_fitting_rows, split_rows
 from shardwire.expressions.expression import Expression, check_value_bytes, report_evaluation_errors
 from shardwire.expressions.parsing import parse_sql
 from shardwire.expressions.rows import BlockRows, GetBlock
@@ -51,10 +52,11 @@ class MutationPlan(ExtentPlan):
         if mutation.where is not None:
             # compile_filter could wait for a thread that waits for this thread's compilation lock.
             self.filter = Filter(parse_sql(mutation.where, "filter", MAX_FILTER_LENGTH), schema)
-        self._assignments = None
+        self._assignments, compiler = None, Compiler(schema)
         if mutation.assignments is not None:
-            self._assignments = _compile_assignments(mutation.assignments, schema)
+            self._assignments = _compile_assignments(mutation.assignments, compiler)
         self.assigned_indices = frozenset(self._assignments or ())
+        self._used_indices = self.assigned_indices | compiler.column_indices
         self.next_schema = _add_enum_constants(schema, self._assignments or {})
 
     def rewrite_extent(
@@ -101,24 +103,33 @@ class MutationPlan(ExtentPlan):
         indices: Indices | None,
     ) -> dict[int, Block]:
         matching_rows = BlockRows(self.schema, get_block, row_count, indices)
+        blocks = {index: get_block(index) for index in self._used_indices}
+        max_row_count = count_fitting_rows(self.schema, blocks, matching_rows.row_count, {})
         replacements, byte_count = {}, 0
         for index, expression in assignments.items():
-            field = self.next_schema.field(index)
-            with report_evaluation_errors(f"the assignment to column {field.name!r}"):
-                values = expression.evaluate(matching_rows)
-                if values.null_count and not field.nullable:
-                    raise InvalidRequestError(f"cannot assign NULL to non-nullable {field.name!r}")
-                check_enum_values(field, values)
-                if pa.types.is_float16(field.type):
-                    values = convert_array(values, field.type)
-                elif not (is_string_type(field.type) or is_nested_type(field.type)):
-                    # All forms of a string or nested type have the same blocks.
-                    values = values.cast(field.type)
-                patch = encode_column(values)
-            [replacements[index]] = splice_rows([get_block(index)], indices, [patch])
+            field, parts = self.next_schema.field(index), list[Block]()
+            for _, rows in split_rows(matching_rows, max_row_count):
+                parts.append(_compute_block(expression, field, rows))
+                check_value_bytes(byte_count + sum(map(len, parts)))
+            patches = gather_blocks([([part], None) for part in parts]) if parts[1:] else parts
+            [replacements[index]] = splice_rows([get_block(index)], indices, patches)
             byte_count += len(replacements[index])
             check_value_bytes(byte_count)
         return replacements
+
+
+def _compute_block(expression: Expression, field: pa.Field, rows: BlockRows) -> Block:
+    with report_evaluation_errors(f"the assignment to column {field.name!r}"):
+        values = expression.evaluate(rows)
+        if values.null_count and not field.nullable:
+            raise InvalidRequestError(f"cannot assign NULL to non-nullable {field.name!r}")
+        check_enum_values(field, values)
+        if pa.types.is_float16(field.type):
+            values = convert_array(values, field.type)
+        elif not (is_string_type(field.type) or is_nested_type(field.type)):
+            # All forms of a string or nested type have the same blocks.
+            values = values.cast(field.type)
+        return encode_column(values)
 
 
 @cache_compilation(get_schema_key=bytes, get_length=lambda mutation: mutation.text_length)
@@ -147,14 +158,13 @@ def count_step_rows(base: Extent, steps: Steps) -> tuple[int, ...]:
 
 
 def _compile_assignments(
-    assignments: Sequence[tuple[str, str]], schema: pa.Schema
+    assignments: Sequence[tuple[str, str]], compiler: Compiler
 ) -> dict[int, Expression]:
     if not assignments:
         raise InvalidRequestError("assignments must name at least one column")
     names, texts = zip(*assignments, strict=True)
     check_limit("total length of the assignments", sum(map(len, texts)), MAX_QUERY_LENGTH)
-    compiler = Compiler(schema)
-    expressions = {}
+    schema, expressions = compiler.schema, {}
     for index, text in zip(resolve_columns(schema, names), texts, strict=True):
         field = schema.field(index)
         try:

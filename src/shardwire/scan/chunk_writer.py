@@ -29,7 +29,7 @@ from shardwire.encoding.jit import Bytes, Words2D
 from shardwire.encoding.tables import ALL_ROWS, OFFSET, SIZE, BlockTable, Selections, verify_blocks
 from shardwire.errors import CorruptDataError, InvalidRequestError, ShardwireError
 from shardwire.limits import check_limit
-from shardwire.model.schema import deserialize_schema, get_fixed_size
+from shardwire.model.schema import deserialize_schema, get_null_size
 from shardwire.rpc.buffers import borrow_buffer
 from shardwire.rpc.protocol import describe_error
 from shardwire.rpc.sockets import has_link_backlog
@@ -120,7 +120,7 @@ def _decode_blocks(
     """Return no batch if the rows are too large."""
     table = _copy_blocks(blocks.table, resources) if blocks.is_stored else blocks.table
     extents = [list_blocks(table, index) for index in range(len(table.entries))]
-    byte_count = sum(map(get_fixed_size, schema.types)) * sum(blocks.content.row_counts)
+    byte_count = sum(map(get_null_size, schema.types)) * sum(blocks.content.row_counts)
     if max(byte_count, sum(map(get_logical_bytes, chain(*extents)))) > MAX_DECODED_BYTES:
         return []
     try:

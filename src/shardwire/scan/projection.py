@@ -189,7 +189,7 @@ class Projection:
             parts = []
             arguments = (inputs, rows.row_count, column.copy_counts, column.literal_bytes)
             try:
-                for _, batch in split_rows(rows, count_fitting_rows(*arguments)):
+                for _, batch in split_rows(rows, count_fitting_rows(self._schema, *arguments)):
                     parts.append(_evaluate_column(column, batch))
                     logical_bytes += get_logical_bytes(parts[-1])
                     check_limit(_LIMIT_NAME, logical_bytes, MAX_COMPUTED_BYTES)
