@@ -38,17 +38,17 @@ class Worker:
     def run_task(self, task: Task, result_type: Any) -> Any:
         description = f"{type(task).__name__} on {self.ip_address}"
         message = HEARTBEAT
-        try:
-            with self.lock:
+        with self.lock:
+            try:
                 self.connection.send_bytes(msgpack.encode(task))
                 while message == HEARTBEAT:
                     if not self.connection.poll(HEARTBEAT_TIMEOUT):
                         raise TimeoutError(f"no heartbeat for {HEARTBEAT_TIMEOUT} s")
                     message = self.connection.recv_bytes()
-        except (EOFError, OSError) as cause:
-            self.connection.close()
-            print(f"lost the worker of {description}: {cause!r}", file=sys.stderr)
-            raise WorkerLostError(description) from cause
+            except (EOFError, OSError) as cause:
+                self.connection.close()
+                print(f"lost the worker of {description}: {cause!r}", file=sys.stderr)
+                raise WorkerLostError(description) from cause
         error, result = msgpack.decode(message, type=tuple[str | None, result_type | None])
         if error is not None:
             raise RuntimeError(f"{description} failed: {error}")

@@ -163,6 +163,7 @@ class ScenarioRunner:
         return summarize_seconds([pull.visible_time - pull.start_time for pull in pulls]) | {
             "logical_gigabytes": round(sum(pull.status.logical_bytes for pull in pulls) / 1e9, 1),
             "wire_gigabytes": round(sum(self._wire_bytes) / 1e9, 1),
+            "count_seconds": [round(each.get("count", 0), 1) for each in phases],
             "mean_phases": {
                 name: round(mean(each.get(name, 0) for each in phases), 2) for name in phases[0]
             },
