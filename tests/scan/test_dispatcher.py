@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from shardwire.errors import NodeUnreachableError, OverloadedError
-from shardwire.scan.dispatcher import BatchResult, Dispatcher, ExtentsUnavailableError
+from shardwire.scan.dispatcher import BatchResult, Dispatcher, ExtentsUnavailableError, OfferBackoff
 from shardwire.scan.messages import BatchReport
 
 EXTENT_COUNT = 60
@@ -17,7 +17,7 @@ HOLDERS = np.array([[0, 1 + index % 3] for index in range(EXTENT_COUNT)], np.int
 FOREVER = 1e6
 
 
-def dispatch_extents(holders, run_node, suspects=(), has_side_effects=False):
+def dispatch_extents(holders, run_node, suspects=(), has_side_effects=False, backoff=None):
     """Return the node that scanned each extent. `run_node` returns the missing positions."""
     accepted = []
     workload = SimpleNamespace(
@@ -38,7 +38,9 @@ def dispatch_extents(holders, run_node, suspects=(), has_side_effects=False):
         return BatchResult(BatchReport(missing, 0.0), accept_result)
 
     costs = np.ones(len(holders), np.int64)
-    dispatcher = Dispatcher(workload, 0, holders, costs, lambda: suspects)
+    dispatcher = Dispatcher(
+        workload, 0, holders, costs, lambda: suspects, backoff or OfferBackoff()
+    )
     asyncio.run(asyncio.wait_for(dispatcher.run(run_batch), 60))
     assert sorted(index for index, _ in accepted) == list(range(len(holders)))
     return Counter(node for _, node in accepted)
@@ -80,6 +82,33 @@ def test_interval_between_declined_offers_grows():
     assert dispatch_extents(HOLDERS, run_node) == {0: EXTENT_COUNT}
     assert offer_times
     assert sum(seconds < 0.8 for seconds in offer_times) <= 8
+
+
+def test_scans_of_a_node_share_few_offers_after_declines():
+    backoff = OfferBackoff()
+
+    def count_permits(start_time):
+        return sum(backoff.take_permit(start_time + index / 128) for index in range(128))
+
+    assert count_permits(10) == 128
+    for _ in range(10):
+        backoff.record_decline()
+    assert count_permits(20) == 2
+    backoff.reset()
+    assert count_permits(30) == 128
+
+
+def test_stalled_leader_gets_help_after_declined_offers_of_other_scans():
+    backoff = OfferBackoff()
+    for _ in range(10):
+        backoff.record_decline()
+    backoff.take_permit(time.monotonic())
+
+    async def run_node(node, indices, is_offer):
+        await asyncio.sleep(FOREVER if node == 0 else 0)
+
+    assert dispatch_extents(HOLDERS, run_node, backoff=backoff) == {1: 20, 2: 20, 3: 20}
+    assert backoff.take_permit(now := time.monotonic()) and backoff.take_permit(now)
 
 
 def test_slow_batch_with_side_effects_is_not_repeated():

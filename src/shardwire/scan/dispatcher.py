@@ -84,6 +84,29 @@ class _Batch:
     start_time: float
 
 
+class OfferBackoff:
+    """Spaces the offers of all scans that a node leads, from a declined one to an accepted one.
+
+    Otherwise the offers of concurrent scans cost more than the scans, and grow with their delay.
+    """
+
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self._interval_seconds = self._permit_time = 0.0
+
+    def record_decline(self) -> None:
+        seconds = max(2 * self._interval_seconds, POLL_SECONDS)
+        self._interval_seconds = min(seconds, _MAX_POLL_SECONDS)
+
+    def take_permit(self, now: float) -> bool:
+        if now < self._permit_time + self._interval_seconds:
+            return False
+        self._permit_time = now
+        return True
+
+
 class Dispatcher:
     def __init__(
         self,
@@ -92,6 +115,7 @@ class Dispatcher:
         holders: NDArray[np.int32],
         costs: Indices,
         list_suspects: Callable[[], Collection[int]],
+        backoff: OfferBackoff,
         skips_lost: bool = False,
     ) -> None:
         """With `skips_lost`, an extent is done once all its holders answer that they lack it."""
@@ -107,7 +131,8 @@ class Dispatcher:
         self._batches: dict[asyncio.Task[BatchResult], _Batch] = {}
         self._node_errors: dict[int, str] = {}
         self._start_time = time.monotonic()
-        self._poll_count, self._next_poll_time = 0, self._start_time + POLL_SECONDS
+        self._backoff = backoff
+        self._has_polled, self._next_poll_time = False, self._start_time + POLL_SECONDS
         # In a scan of the whole array every holder is busy, so offers start one at a time.
         self._offer_balance = 0
         self._decline_counts = Counter[int]()
@@ -163,9 +188,10 @@ class Dispatcher:
                 is_pending[batch.indices] = False
                 batch_counts[local_node] += 1
         if now >= self._next_poll_time:
-            self._poll_count += 1
+            self._has_polled = True
+            self._offer_balance += self._backoff.take_permit(now)
             self._next_poll_time += self._get_poll_seconds(self._next_poll_time)
-        if not self._poll_count and self._offer_balance <= 0 and is_local.all():
+        if not self._has_polled and self._offer_balance <= 0 and is_local.all():
             return
 
         suspects = self._list_suspects()
@@ -175,7 +201,7 @@ class Dispatcher:
         nodes, is_all_local = self._is_held.keys(), is_local.all()
         share_size = int(np.count_nonzero(is_pending)) // len(nodes) + 1
         for node in sorted(nodes - set(batch_counts), key=self._decline_counts.__getitem__):
-            may_offer = node in self._helpers or self._poll_count + self._offer_balance > 0
+            may_offer = node in self._helpers or self._offer_balance > 0
             if is_all_local and not may_offer and node != local_node:
                 continue
             is_held = self._is_held[node]
@@ -239,6 +265,7 @@ class Dispatcher:
                 raise
             self._helpers.discard(batch.node)
             self._decline_counts[batch.node] += 1
+            self._backoff.record_decline()
             return
         except DataUnavailableError as error:
             if batch.node == self._local_node:
@@ -251,6 +278,7 @@ class Dispatcher:
         if batch.is_offer:
             self._helpers.add(batch.node)
             self._offer_balance += _OFFER_GROWTH
+            self._backoff.reset()
         self.is_done[np.delete(batch.indices, result.report.missing)] = True
         for other_task, other in list(self._batches.items()):
             # A result covers its whole batch, so it would count the common extents twice.

@@ -30,6 +30,7 @@ from shardwire.scan.dispatcher import (
     Dispatcher,
     ExtentsUnavailableError,
     Indices,
+    OfferBackoff,
 )
 from shardwire.scan.messages import BatchReport, ExtentBatch
 from shardwire.scan.scheduler import Job
@@ -66,6 +67,7 @@ class ScanEngine:
         )
         # The number of shards that this node leads for each scan, in order of arrival.
         self.led_shard_counts = Counter["Scan"]()
+        self.offer_backoff = OfferBackoff()
         self._scans: MutableMapping[str, Scan] = LRUCache(_RETAINED_SCAN_COUNT)
 
     def get_scan(
@@ -253,11 +255,14 @@ class ShardScan:
             manifest.holders[indices],
             _compute_costs(manifest, indices),
             lambda: scan.engine.peers.list_suspects().union(suspects),
+            scan.engine.offer_backoff,
             skips_lost,
         )
 
     async def run(self, array: str, has_idle_holders: bool = False) -> None:
         counts = self._scan.engine.led_shard_counts
+        if not counts:
+            self._scan.engine.offer_backoff.reset()
         counts[self._scan] += 1
         try:
             await self._dispatcher.run(self._send_batch, has_idle_holders)
