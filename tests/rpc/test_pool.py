@@ -1,4 +1,5 @@
 import os
+from unittest.mock import Mock
 
 from shardwire.rpc import pool as pool_module
 from shardwire.rpc.pool import ConnectionPool, IdleConnections
@@ -25,6 +26,16 @@ def test_pool_expires_connections_in_the_background(monkeypatch):
     pool.release("address", "connection")
     wait_until(lambda: closed == ["connection"])
     assert pool.acquire("address") is None
+
+
+def test_release_succeeds_if_the_expiry_thread_cannot_start(monkeypatch, close_after_test):
+    start_thread = Mock(side_effect=[RuntimeError("can't start new thread"), None])
+    monkeypatch.setattr(pool_module, "start_thread", start_thread)
+    pool = close_after_test(ConnectionPool(lambda connection: None))
+    for connection in range(3):
+        pool.release("address", connection)
+    assert [pool.acquire("address") for _ in range(3)] == [2, 1, 0]
+    assert start_thread.call_count == 2
 
 
 def test_unreferenced_pool_closes_its_connections():

@@ -11,6 +11,7 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Hashable
+from contextlib import suppress
 from functools import partial
 from typing import Generic, TypeVar
 
@@ -87,8 +88,10 @@ class ConnectionPool(Generic[Pooled]):
             if not self._has_expiry_thread:
                 # The weak reference lets a client that was never closed be collected.
                 arguments = (weakref.WeakMethod(self._close_expired), self._closed)
-                start_thread(partial(_run_expiry, *arguments), "expiry")
-                self._has_expiry_thread = True
+                # If no thread can start, the next release tries again.
+                with suppress(RuntimeError):
+                    start_thread(partial(_run_expiry, *arguments), "expiry")
+                    self._has_expiry_thread = True
 
     def close(self) -> None:
         with self._lock:
