@@ -122,6 +122,7 @@ def add_deployment_arguments(
     add = parser.add_argument_group("local clusters").add_argument
     add("--source-nodes", type=int, default=source_node_count)
     add("--destination-nodes", type=int, nargs="+", default=destination_node_counts)
+    add("--node-cores", type=int, help="the core_count of each node")
     add = parser.add_argument_group("deployed clusters").add_argument
     add("--source", help="the source's admin profile")
     add("--destinations", nargs="+", default=[], help="the admin profiles of empty clusters")
@@ -140,6 +141,7 @@ def open_deployment(
     """The last two arguments apply only to local clusters."""
     if not arguments.source:
         node_counts = [arguments.source_nodes, *arguments.destination_nodes]
+        platform_options["core_count"] = arguments.node_cores
         return start_local_deployment(stack, node_counts, flight_process_counts, **platform_options)
     if not (arguments.destinations and arguments.listen and arguments.workers):
         raise SystemExit("--source needs --destinations, --listen and --workers")
