@@ -22,6 +22,7 @@ def main():
     add("--settle-seconds", type=float, default=10, help="the pause after each restart")
     add = subparsers.add_parser("pulls", description=beside_pulls.__doc__).add_argument
     add("--nodes", type=int, nargs="+", default=[2], help="the nodes of each side")
+    add("--node-cores", type=int, help="pin each node to this many; default: both sides share all")
     add("--rows", type=int, default=16_000_000)
     add("--node-gigabytes", type=float, default=4)
     add("--pulls", type=int, default=4, help="the number of concurrent pulls")

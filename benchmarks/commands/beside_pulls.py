@@ -19,6 +19,7 @@ import psutil
 import pyarrow.compute as pc
 
 import shardwire
+from benchmarks.processes import pin_nodes
 from shardwire.sample_data import generate_events
 
 _BATCH_ROW_COUNT = 250_000
@@ -125,10 +126,13 @@ def print_latencies(node_count, options):
     with shardwire.LocalPlatform(
         {"source": node_count, "destination": node_count},
         catalog="etcd",
-        core_count=max(1, len(os.sched_getaffinity(0)) // node_count),
+        core_count=options.node_cores or max(1, len(os.sched_getaffinity(0)) // node_count),
         poll_interval_scale=1,
         node_memory_bytes=int(options.node_gigabytes * 1e9),
     ) as platform:
+        if options.node_cores:
+            nodes = platform.list_nodes("source") + platform.list_nodes("destination")
+            pin_nodes([node.all_pids for node in nodes], options.node_cores)
         sides = {side: _Commands(platform.connect(side)) for side in ("source", "destination")}
         expected_row_count = _write_events(platform.connect("source"), options.rows)
         run_commands = partial(_run_commands, sides, options.rate)
