@@ -83,6 +83,7 @@ class Slice:
     keys: range | None = None
     partition_by: tuple[str, ...] = ()
     partition_count: int = 1
+    colocate_with: str | None = None
     sort_by: tuple[tuple[str, str], ...] = ()
 
     def build_arguments(self) -> dict:
@@ -92,6 +93,7 @@ class Slice:
             "keys": self.keys and {KEY: np.array(self.keys)},
             "partition_by": list(self.partition_by) or None,
             "partition_count": self.partition_count if self.partition_by else None,
+            "colocate_with": self.colocate_with,
             "sort_by": list(self.sort_by) or None,
         }
 

@@ -209,20 +209,24 @@ class Pipeline:
             columns=choose([None, None, ("point", *model.SORT_COLUMNS, KEY, "labels")]),
             keys=choose([None, None, None, range(1, 2 * self._row_count, 3)]),
         )
-        name, tag = self._generate_name(), choose([None, None, None, *self._tags])
-        options = request.build_arguments() | {"name": name, "version": tag, "transfer_id": name}
         for other_name, (other, _, _) in self._slices.items():
             if len(other.partition_by) == len(request.partition_by) > 0:
-                options |= {"colocate_with": other_name, "partition_count": None}
-                request = replace(request, partition_count=other.partition_count)
-        self.counts["colocated pulls"] += "colocate_with" in options
+                count = other.partition_count
+                request = replace(request, colocate_with=other_name, partition_count=count)
+        self.counts["colocated pulls"] += bool(request.colocate_with)
+        name, tag = self._generate_name(), choose([None, None, None, *self._tags])
+        options = request.build_arguments() | {"name": name, "version": tag, "transfer_id": name}
         transfer = self._call(self._destination.pull, "source", self.name, **options)
         self._complete_transfer(transfer, name, request, tag)
 
     def _refresh_slice(self) -> None:
         name = self._random.choice(list(self._slices))
         request, tag, _ = self._slices[name]
-        if tag not in (None, *self._tags):
+        if tag not in (None, *self._tags) or request.colocate_with not in (None, *self._slices):
+            # A refresh repeats the pull, which names something that is gone.
+            with suppress(ArrayNotFoundError):
+                self._call(self._destination.refresh, name, transfer_id=self._generate_name())
+                raise AssertionError(f"the refresh of {name} was accepted: {tag=}, {request=}")
             return self._drop_slice(name)
         where = self._random.choice([*[None] * 12, *model.FILTERS])
         options = {"where": where, "transfer_id": self._generate_name()}
