@@ -7,6 +7,8 @@ import pyarrow as pa
 import pytest
 
 import shardwire
+from shardwire.client import partitions
+from tests.arrays.helpers import wait_until_collected
 from tests.polling import wait_until
 
 TABLE = pa.table({"id": np.arange(3_000_000), "x": np.random.default_rng(0).random(3_000_000)})
@@ -60,3 +62,20 @@ def test_first_node_stores_its_partitions_after_a_refresh_and_rebalancing():
         platform.get_node("lab", 2).kill()
         with pytest.raises(shardwire.DataUnavailableError):
             lab.read("events", rows=partitions[0].rows[:1]).read_all()
+
+
+def test_listing_starts_again_if_its_version_is_freed(mother, array_name, monkeypatch):
+    mother.write_shards(array_name, [{"id": [1]}, *[{"id": pa.array([], pa.int64())}] * 4])
+    version, list_pieces = mother.describe(array_name).version, partitions.list_pieces
+
+    def replace_array_and_fail(client, addresses, ticket, shard, **options):
+        if not shard.shard.row_count:
+            return ()
+        monkeypatch.setattr(partitions, "list_pieces", list_pieces)
+        mother.write(array_name, {"id": range(10)}, mode="replace")
+        wait_until_collected(mother, array_name, version)
+        raise shardwire.DataUnavailableError("node 0 has no intact copy")
+
+    monkeypatch.setattr(partitions, "list_pieces", replace_array_and_fail)
+
+    assert mother.list_partitions(array_name)[-1].rows.stop == 10

@@ -2,14 +2,19 @@
 
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import accumulate, groupby, pairwise
+
+from msgspec.structs import replace
 
 from shardwire.arrays import messages
 from shardwire.arrays.layout import partition_sizes
 from shardwire.client.parallel import map_parallel
+from shardwire.client.pinning import pin_named_version
 from shardwire.client.session import Session
 from shardwire.cluster.members import Member
+from shardwire.errors import ArrayNotFoundError, DataUnavailableError
 from shardwire.scan.fetch import list_pieces
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count
@@ -30,7 +35,24 @@ class Partition:
 def list_partitions(
     session: Session, request: messages.OpenReadRequest, target_bytes: int
 ) -> list[Partition]:
+    """Only a second attempt pins its version, because a pin costs two catalog transactions."""
     plan = session.control.call(messages.OPEN_READ, request)
+    try:
+        return _divide_plan(session, plan, target_bytes)
+    except DataUnavailableError:
+        # A change or a compaction may have freed the version during the listing.
+        with suppress(ArrayNotFoundError):
+            session.control.call(messages.OPEN_READ, replace(request, version_id=plan.version_id))
+            raise
+    version, pin = pin_named_version(session, request.array, request.version_id)
+    try:
+        plan = session.control.call(messages.OPEN_READ, replace(request, version_id=version.id))
+        return _divide_plan(session, plan, target_bytes)
+    finally:
+        pin.release()
+
+
+def _divide_plan(session: Session, plan: messages.ReadPlan, target_bytes: int) -> list[Partition]:
     members = {member.node: member for member in plan.members}
     addresses = {node: member.address for node, member in members.items()}
     suspects = session.list_suspects(members.values())

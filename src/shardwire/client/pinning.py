@@ -107,7 +107,7 @@ def _acquire_pin(session: Session, name: str, version_id: str) -> ReadPin:
     return pin
 
 
-def _pin_named_version(
+def pin_named_version(
     session: Session, name: str, version_name: str | None
 ) -> tuple[DescribedVersion, ReadPin]:
     deadline = time.monotonic() + session.timeout
@@ -126,7 +126,7 @@ def _pin_named_version(
 def pin_version(
     session: Session, name: str, version_name: str | None
 ) -> Iterator[ArrayDescription]:
-    version, pin = _pin_named_version(session, name, version_name)
+    version, pin = pin_named_version(session, name, version_name)
     try:
         yield describe_version(version)
     finally:
@@ -153,7 +153,7 @@ class PinnedVersion:
         require_instance("client", client, Client)
         validate_name("array", name)
         version_name = convert_version("version", version_name)
-        record, pin = _pin_named_version(client._session, name, version_name)
+        record, pin = pin_named_version(client._session, name, version_name)
         pinned = cls(client, record, generate_id())
         pinned._set_pin(pin)
         return pinned
