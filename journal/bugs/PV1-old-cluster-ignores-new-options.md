@@ -1,0 +1,16 @@
+# PV1: a 0.5.0 cluster ignored the options of a 0.6.0 client
+
+- **Found by:** Upgrading a deployed 0.5.0 platform in every order, before the release of 0.6.0.
+- **Symptom:** With only the client upgraded, `drop`, `delete`, `update` and an append took effect although
+  `if_version` did not match. `query`, `describe`, `pin_version` and `pull` used the current rows for an
+  unknown tag, and a pull with `sort_by` succeeded on a cluster that cannot sort.
+- **Cause:** Receivers ignore unknown fields, and the control protocol had kept version 2. The data protocol's
+  new version stopped only reads and large writes.
+- **Fix:** Clients and nodes call version 3, which 0.5.0 refuses with `VersionMismatchError`. Nodes serve
+  version 2 too, so documented HTTP calls keep working.
+- **Rejected:** Refusing version 2 would break those calls for no gain. The one risk was an old client's
+  `refresh`, which sends the stored request back without its new fields. The node refuses that, because
+  it names another slice.
+- **Remainder:** A 0.5.0 client's read of a 0.6.0 cluster fails with "malformed ReadPlan", not with
+  `VersionMismatchError`.
+- **Tests:** `test_control_port_serves_version_2` and `test_clients_call_a_version_that_release_0_5_refuses`.
