@@ -6,7 +6,7 @@ import platform
 import struct
 import threading
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 
 from shardwire.concurrency.threads import BULK_NICENESS
 
@@ -23,6 +23,22 @@ class _Binding(threading.local):
 
 
 _binding = _Binding()
+# By `is_link_bound`. The worker has none.
+_stream_semaphores: dict[bool, AbstractContextManager[object]] = {}
+
+
+def limit_computing_streams(max_process_count: int) -> None:
+    """Call this in a bulk process. It has one core, but may have the node's link-bound streams."""
+    _stream_semaphores[False] = threading.Semaphore(1)
+    _stream_semaphores[True] = threading.Semaphore(max_process_count)
+
+
+def get_stream_semaphore(is_link_bound: bool) -> AbstractContextManager[object]:
+    """A stream holds this while it computes, and never while it waits for anything else.
+
+    The kernel shares a core among threads, so each computing stream would slow the scans' tasks.
+    """
+    return _stream_semaphores.get(is_link_bound, nullcontext())
 
 
 def yield_to_commands() -> None:

@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from shardwire.bulk.channel import Channel, ChannelClosedError
-from shardwire.bulk.cores import bind_to_core, yield_to_commands
+from shardwire.bulk.cores import bind_to_core, limit_computing_streams, yield_to_commands
 from shardwire.concurrency.working_memory import limit_arenas, release_free_memory
 from shardwire.store.segment import SegmentMapping
 
@@ -35,6 +35,7 @@ def run_bulk_process(
     """
     mapping = SegmentMapping(segment_descriptor, settings.segment_capacity)
     limit_arenas(1)
+    limit_computing_streams(settings.max_process_count)
     (poller := select.poll()).register(control, select.POLLIN)
     while True:
         control.send(str(os.getpid()).encode())

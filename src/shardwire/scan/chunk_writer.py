@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from shardwire.bulk.cores import get_stream_semaphore
 from shardwire.encoding import (
     LOGICAL_BYTES,
     MAX_EFFORT,
@@ -197,7 +198,8 @@ class _ChunkWriter:
             byte_count = int(block_sizes[part].sum())
             is_compressible = byte_count >= MIN_COMPRESSED_BYTES and not content.discarded_indices
             effort = self._effort * is_compressible
-            payload = _encode_part(BlockTable(table.memory, table.entries[part]), effort, is_stored)
+            part_table = BlockTable(table.memory, table.entries[part])
+            payload = _encode_part(part_table, effort, is_stored, request.options.is_link_bound)
             header = PartHeader(
                 chunk=chunk,
                 effort=effort,
@@ -218,11 +220,13 @@ class _ChunkWriter:
                 )
 
 
-def _encode_part(part: BlockTable, effort: int, is_stored: bool) -> list[memoryview]:
+def _encode_part(
+    part: BlockTable, effort: int, is_stored: bool, is_link_bound: bool
+) -> list[memoryview]:
     """The receiver detects a later change of stored blocks by their checksums."""
     if not effort:
         return list_block_runs(part)
-    with ExitStack() as resources:
+    with get_stream_semaphore(is_link_bound), ExitStack() as resources:
         return [compress_chunk(_copy_blocks(part, resources) if is_stored else part, effort)]
 
 
@@ -230,7 +234,8 @@ def _load_rows(request: ChunkRequest, lease: ExtentLease, resources: ExitStack) 
     selections = lease.select_ranges(request.ranges)
     bounds = np.array([(rows.start, rows.stop) for rows in request.ranges], np.int64)
     pieces = lease.project_pieces(selections, bounds)
-    blocks = _gather_rows(*pieces, request, resources, lease.has_computed_columns)
+    with get_stream_semaphore(request.options.is_link_bound):
+        blocks = _gather_rows(*pieces, request, resources, lease.has_computed_columns)
     if lease.has_computed_columns:
         blocks = blocks._replace(content=replace(blocks.content, is_computed=True))
     if not request.run_starts:
