@@ -259,3 +259,14 @@ def test_append_refuses_values_that_the_schema_excludes(client, columns, message
 
     client.create_array("result", "SELECT * FROM result", mode="append")
     assert pl.DataFrame(client.read("result"))["level"].to_list() == ["low", "low"]
+
+
+def test_keys_of_a_written_result_may_be_string_views(client):
+    client.write("views", {"site": pa.array(["b", "a", "b"], pa.string_view())})
+    sql = "SELECT site, count(*) AS n FROM views GROUP BY site"
+
+    client.create_array("sorted", sql, sort_by=["site"])
+    client.create_array("partitioned", sql, partition_by=["site"])
+
+    assert client.read("sorted").read_all().to_pydict() == {"site": ["a", "b"], "n": [1, 2]}
+    assert client.read("partitioned", where="site = 'b'").read_all()["n"].to_pylist() == [2]

@@ -16,7 +16,7 @@ from shardwire.arrays.worker import create_uploader, save_staged_shard, verify_t
 from shardwire.context import WorkerContext
 from shardwire.encoding import SIZE, BlockTable, build_table, encode_batch, list_blocks
 from shardwire.manifest.key_bounds import measure_key_bounds
-from shardwire.model.schema import deserialize_schema
+from shardwire.model.schema import deserialize_schema, is_string_type
 from shardwire.query import messages
 from shardwire.query.fetch import read_table
 from shardwire.query.results import ResultStore
@@ -83,7 +83,10 @@ def _split_table(
         return (), []
     sample_count = min(table.num_rows, bucket_count * _SAMPLES_PER_BUCKET)
     ranks = np.arange(sample_count) * table.num_rows // sample_count
-    keys = table.select(order.key_indices).take(ranks)
+    keys = table.select(order.key_indices)
+    # Arrow cannot take rows of a view.
+    fields = (f.with_type(pa.large_binary()) if is_string_type(f.type) else f for f in keys.schema)
+    keys = keys.cast(pa.schema(fields)).take(ranks)
     buckets, _ = choose_buckets(keys, ranks, schema, order, max(1, sample_count / bucket_count))
     batches = (batch for batch in table.to_batches(layout.MAX_EXTENT_ROWS) if batch.num_rows)
     split = split_rows(build_table(list(map(encode_batch, batches))), schema, order, buckets, 0)
