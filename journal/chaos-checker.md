@@ -323,3 +323,26 @@ a time passed three times of three.
 | "No progress for 3.0 s" in state `counting`, at `stall_timeout=0.5` and `idle_seconds=1.04` | A counted shard is progress, but changes neither `progress` nor `wire_bytes`. With two source workers paused one after the other, a refresh counted for 3.1 s in 3 of 5 trials: the first shard's failover ended at 1.5 s, and the pull failed 1.6 s later, within its promise. | While counting, a stall starts at the progress that `idle_seconds` shows. A count that exceeds `stall_timeout` by 15 s is still reported, whatever the status says. |
 
 The failing run's history was not kept, so the second cause is inferred from the reproduction.
+
+## The check before release 0.6.0
+
+The workload already had ordered pulls, tags, column changes, upserts and refreshes, but each on its own
+arrays, with flat columns, and it measured memory only inside the store. `python -m chaos pipelines`
+combines them on nested rows. One writer for each array makes the expected rows unique, so it needs no
+linearizability search. All three pipelines report the `late_pin` build.
+
+Each run had three cores of a host at a load of 3 to 7 for each core, and most shared them with tests.
+
+| Command | Seeds | Faults | Wrong answers, losses or leaks | Missed time limits |
+|---|---|---|---|---|
+| `local`: `standard`, `bulk_processes`, `operations`, `full_85`, `bit_flips`, `backups` | 6101 (twice), 6108, 6110, 6111, 6114, 6116, 6118, 6119 | 574 | None | P3 in every run, with a worst p99 of 5 to 64 s. 22 calls of two runs timed out without an excusing fault. |
+| `local`: `backups` with nine nodes | 6106, twice | | Not decided: no final phase | A drain took over 90 s, and the injector's next call timed out. The second run's logs show that it still moved one or two arrays a second. |
+| `pipelines` | 6102, 6103, 6107, 6112, 6120 | 471 | None | Not checked |
+| `catalog`, `rack-loss` | 6104; 6105, 6109 | 5 episodes; 2 racks | None | None |
+
+- A run without its final phase has false P1, P4 and P5 reports, because it never fetches the last
+  statuses. The logs had a commit for each of the 15 arrays in its P1 reports.
+- An earlier run of seed 6112 found that a refresh fails once the `colocate_with` array is renamed or dropped.
+  A refresh without it would end the colocation silently, so the manual now states the refusal.
+- Earlier runs of seeds 6116 and 6118 were lost to a full disk.
+- After all drops, the largest node kept 408 MB, 193 descriptors and 148 threads, and no zombie process.
