@@ -337,7 +337,7 @@ Each run had three cores of a host at a load of 3 to 7 for each core, and most s
 |---|---|---|---|---|
 | `local`: `standard`, `bulk_processes`, `operations`, `full_85`, `bit_flips`, `backups` | 6101 (twice), 6108, 6110, 6111, 6114, 6116, 6118, 6119 | 574 | None | P3 in every run, with a worst p99 of 5 to 64 s. 22 calls of two runs timed out without an excusing fault. |
 | `local`: `backups` with nine nodes | 6106, twice | | Not decided: no final phase | A drain took over 90 s, and the injector's next call timed out. The second run's logs show that it still moved one or two arrays a second. |
-| `pipelines` | 6102, 6103, 6107, 6112, 6120 | 471 | None | Not checked |
+| `pipelines` | 6102, 6103, 6107, 6112, 6120 | 472 | None | Not checked |
 | `catalog`, `rack-loss` | 6104; 6105, 6109 | 5 episodes; 2 racks | None | None |
 
 - A run without its final phase has false P1, P4 and P5 reports, because it never fetches the last
