@@ -13,7 +13,7 @@ from statistics import median
 import shardwire
 from benchmarks.dataset import create_data_directory, define_dataset, write_dataset
 from benchmarks.oracle import Oracle
-from benchmarks.processes import create_process_pool, pin_nodes, run_processes
+from benchmarks.processes import CpuMeter, create_process_pool, pin_nodes, run_processes
 from benchmarks.runner import measure_run
 from benchmarks.shardwire_system import ShardwireSystem
 from benchmarks.slices import build_predicate
@@ -56,6 +56,15 @@ def main():
             platform.network.set_link_rate(None)
             system.load_dataset(directory, dataset, None)
 
+            transfer_slice, worker_seconds = system.transfer_slice, []
+
+            def transfer_with_meter(predicate):
+                meter = CpuMeter([platform.get_node("lab", 0).pids[1]])
+                transfer_slice(predicate)
+                worker_seconds.append(meter.read_seconds())
+
+            system.transfer_slice = transfer_with_meter
+
             def run_variant(variant):
                 effort_path.write_text(variant if variant.isdigit() else "")
                 with run_processes(list_job_commands(variant, arguments.cores), {}):
@@ -64,6 +73,8 @@ def main():
 
             for _ in range(WARMUP_COUNT):
                 run_variant("default")
+            cost = median(worker_seconds) * 1e9 / oracle.logical_bytes
+            print(f"The destination's worker uses {cost:.3f} CPU s for each GB")
             for case in arguments.cases:
                 link_mbit, *variants = case.split("/")
                 platform.network.set_link_rate(int(link_mbit) or None)
