@@ -37,7 +37,8 @@ def test_rows_have_the_requested_order(clusters, options, row_count):
     table = build_readings(row_count)
     clusters.mother.write("readings", table)
 
-    status = clusters.lab.pull("mother", "readings", **options).wait(60, replicated=True)
+    # The timeout only detects a hang: 1,000 partitions take 16 s of CPU time.
+    status = clusters.lab.pull("mother", "readings", **options).wait(240, replicated=True)
 
     assert status.row_count == row_count
     assert_order(clusters.lab, "readings", table, **options)

@@ -124,11 +124,12 @@ class Coordinator:
                 pause_seconds = self._budget.get_poll_pause_seconds()
                 if pause_seconds != self._state.timers.poll_pause_seconds:
                     batch.insert(0, events.LoadChanged(pause_seconds))
-                start_seconds = time.thread_time()
+                start_seconds, start_time = time.thread_time(), time.monotonic()
                 self._apply_events(batch)
-                if (seconds := time.thread_time() - start_seconds) > _MAX_UNBATCHED_SECONDS:
+                if time.thread_time() - start_seconds > _MAX_UNBATCHED_SECONDS:
                     # The next batch grows, so a large plan takes at most half of the event loop.
-                    await asyncio.sleep(seconds)
+                    # On busy cores, it has blocked the loop for longer than its CPU time.
+                    await asyncio.sleep(time.monotonic() - start_time)
         finally:
             self._has_ended = True
             self._budget.streaming_pulls.discard(self)
