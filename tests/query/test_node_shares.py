@@ -17,6 +17,10 @@ from shardwire.query.node_scatter import select_share
 NODE_COUNT = 6
 ROW_COUNT = 600_000
 NODES = st.lists(st.integers(0, 4), max_size=3, unique=True)
+# The share of a suspect also goes to the other holders, which changes the request counts.
+without_suspects = pytest.mark.parametrize(
+    "preload", [["tests.query.logged_scans", "tests.query.late_suspicion"]], ids=["no_suspects"]
+)
 
 
 @given(holder_lists=st.lists(NODES.filter(bool), min_size=1), excluded=NODES, failed=NODES)
@@ -37,10 +41,13 @@ def test_shares_have_each_extent_once_if_it_has_a_working_holder(holder_lists, e
 
 
 @pytest.fixture
-def platform():
-    with shardwire.LocalPlatform(
-        {"lab": NODE_COUNT}, preload=["tests.query.logged_scans"]
-    ) as platform:
+def preload():
+    return ["tests.query.logged_scans"]
+
+
+@pytest.fixture
+def platform(preload):
+    with shardwire.LocalPlatform({"lab": NODE_COUNT}, preload=preload) as platform:
         yield platform
 
 
@@ -72,6 +79,7 @@ def count_requests(platform):
 
 
 @pytest.mark.parametrize("is_appended", [False, True])
+@without_suspects
 def test_full_scan_sends_one_request_to_each_node(platform, is_appended):
     client = platform.connect("lab")
     write_rows(client, is_appended)
@@ -110,11 +118,9 @@ HOT_ROW_COUNT = 4_000_000
 
 
 @pytest.fixture
-def hot_platform():
+def hot_platform(preload):
     """Node 0 owns all rows, and each of the others has some of their copies."""
-    with shardwire.LocalPlatform(
-        {"lab": 4}, core_count=1, preload=["tests.query.logged_scans"]
-    ) as platform:
+    with shardwire.LocalPlatform({"lab": 4}, core_count=1, preload=preload) as platform:
         table = pa.table({"id": np.arange(HOT_ROW_COUNT)})
         platform.connect("lab").write_shards("numbers", [table, *[table[:0]] * 3])
         yield platform
@@ -125,6 +131,7 @@ def check_hot_query(client):
     assert rows["id"].to_pylist() == sorted(range(0, HOT_ROW_COUNT, 997), key=lambda id: id % 2)
 
 
+@without_suspects
 def test_only_a_long_scan_of_one_shard_goes_to_the_other_holders(hot_platform):
     client = hot_platform.connect("lab")
 
