@@ -8,3 +8,87 @@ On one machine, 1,000 nodes share 32 cores, so it can show that pulls are exact,
 2. Do streams keep their gain over striped Flight on a network, for 64 → 24 and for twelve pulls?
 3. What does a machine lost at 90% add to a partitioned and sorted pull?
 4. At an eighth of the size, with the same load on each node: why is the count slow, and what does each fix gain?
+
+## Method
+
+`python -m benchmarks.peak` on AMD EPYC VMs with 4 cores, Python 3.11, TLS and etcd, as root. The kernels were compiled for
+`x86-64-v3`. The machines' speeds differ by up to 2x, each cluster had other machines, and their network is a software tunnel that uses
+their cores. Every pulled row and every answer was checked, and no command failed. 0.5.0 was not run on the same machines.
+
+## 1,000 nodes
+
+64 machines run four source nodes each, with 294 GB of events. 93 machines run 31 destinations of 24 nodes, so a destination node has half
+a core. The 31 pulls move 321 GB. The source gets 31 commands a second and the destinations 192, where the run of 0.5.0 gave them 14.
+
+| Run | Mean until visible, s | Last, s | Count, s | Source p99, s: list, append, `LIMIT`, update, aggregate | Destination p99, s: the same |
+|---|---|---|---|---|---|
+| 0.5.0, three runs | 9.4 to 13.9 | | 2.7 to 4.2 | 0.17, 0.45, 9.0, 1.3, 9.5 | Append 3.8, a tiny count 12.2 |
+| 536c6d91, first | 20.4 | 37.4 | 9.0 | 0.29, 1.0, 2.0, 3.9, 13.0 | 0.78, 5.8, 3.1, 12.9, 2.8 |
+| The same, second | 19.0 | 24.4 | 9.8 | 0.14, 0.34, 3.3, 2.4, 8.9 | 0.66, 3.1, 2.2, 5.8, 2.5 |
+| 6eaad51c (fewer offers), first | 25.6 | 32.6 | 9.9 | 1.1, 1.0, 2.2, 2.1, 14.7 | 0.72, 4.9, 3.2, 9.1, 3.4 |
+| The same, a source machine destroyed after 5 s | 20.9 | 31.3 | 10.3 | 0.33, 0.53, 1.2, 1.5, 11.1 | 0.60, 3.3, 2.6, 8.9, 2.4 |
+
+**The 500 ms target is missed, and these pulls take about twice as long as those recorded for 0.5.0.** The source's `LIMIT` improved three to
+seven times. A third round at 536c6d91, with a machine cut off, was lost to a bug in the benchmark's driver.
+
+The destination machines that I sampled were saturated while they received. In their workers the most frequent frames were the calls to bulk
+processes, `fallocate` of fresh memory, TLS handshakes and contended locks. The source averaged 43 to 62% busy.
+
+## Why the count is slow
+
+Eight source machines and 31 destinations of three nodes show the same delay. During the count each worker used 45% of a core, and its bulk
+process, which does the counting, 10%. I first suspected the idle class, and then a reconnection storm.
+
+**Declined offers.** Each scan offers a batch to another holder at every poll, and a slow scan polls more often in all. One node sent
+2,057 offers for 665 local batches. Mean seconds of the 15 scattered ones among 31 concurrent `plan_pull` calls, each change alone:
+
+| Change | Runs |
+|---|---|
+| None | 4.9 (the first after a start), 6.8, 4.8 |
+| No idle class | 3.0, 4.1 |
+| Tasks of 32 ms, not 8 | 3.7, 4.0 |
+| No offers at all | 2.8, 2.9 |
+| No offers, and tasks of 32 ms | 2.0, 2.0 |
+| **A node's scans share one backoff, from a decline to an acceptance** | 5.0 (the first after a start), 2.6, 3.7, 2.5 |
+
+With pulls and commands, the mean until visible went from 19.3 and 22.0 s to 13.4, 14.0 and 10.0 s, not alternately. Halving the backoff on an
+acceptance, instead of ending it, gave 16.1 and 12.5 s, and with long tasks 11.1 and 11.0 s: no clear gain. Long tasks matter only to nodes
+with few cores, where they would delay commands, so I left them. **At full size the backoff showed no gain**, on other machines.
+
+**Streams starve scans.** At full size all scattered counts ended together, about when the ranges became visible. The owners of the newest rows
+stream to 16 destinations meanwhile. Streams bypass the scheduler, so a scan's one thread shares its core with up to 28 of theirs.
+Now one stream at a time gathers or compresses in each bulk process. Encryption and sending are not limited, because they can block.
+
+| Case | Before | After |
+|---|---|---|
+| [One core, 16 pulls](experiments/query_beside_streams.py): the first aggregate, 0.18 s alone | 4.1, 3.6, 3.7 s | 0.51, 0.68, 0.46 s |
+| The same, all pulls visible | 7.3, 6.8, 6.6 s | 6.2, 6.8, 6.0 s |
+| 1 → 1, 8 + 8 idle cores, nine pulls in three alternating runs | 159 ms (151 to 168) | 158 ms (146 to 180) |
+| The same on 3 + 3 cores | 267 ms (253 to 305) | 284 ms (252 to 312) |
+| An eighth of the size, alternately: mean until visible | 25.2, 19.8, 22.2 s | 19.1, 19.4, 28.1 s |
+| The same: p99 of aggregates | 21.2, 5.2, 3.5 s | 8.2, 5.3, 18.0 s |
+
+The local gain is large, and may cost 6% on three cores. On the machines it is lost in the noise, so it is not shown to be the cause there.
+No run at full size has this change.
+
+## Against striped Flight, at 536c6d91
+
+64 sources with 384 GB of events. The systems alternate, and the first of four rounds is a warm-up. Striped Flight has recent rows on all
+sources, and needs no count and no row order. Shardwire keeps the order, so a range has few senders.
+
+| Seconds | Warm-up | Rounds | Flight with zstd | Flight with Polars and LZ4 | Speedup of the medians |
+|---|---|---|---|---|---|
+| Twelve pulls onto 93 machines, 153 GB: mean | 4.85 | 4.48, 5.72, 4.63 | 5.60, 5.74, 4.70 | 6.83, 6.25, 5.21 | **1.2x**; target 2.5x |
+| 64 → 24, a scattered 15.5 GB | 2.47 | 1.90, 1.74, 1.46 | 0.97, 2.67, 0.99 | 1.08, 1.29, 1.12 | **0.6x** |
+| The same, partitioned and sorted | 4.84 | 3.96, 3.89 | | | 2.3x a plain pull's time |
+| The same, a receiver stopped for good at 96% | | 6.74 | | | Adds 2.8 s; target 3 s |
+
+Streams do not keep their gain here. 0.4.0 reached 1.5x to 1.9x for twelve pulls, on 186 machines of half the size and on free-threaded Python.
+
+## What stands in the way
+
+| Case | Obstacle | Measurement |
+|---|---|---|
+| A short pull onto 24 machines | Waiting, for a cause that I did not isolate | The stream phase takes 1.0 to 1.4 s for 110 MB a receiver, with the sources 19 to 23% busy and the receivers 27 to 36% |
+| Twelve pulls | The count, in which nothing moves | 1.5 to 2.2 s of 4.5 to 5.7 s |
+| Commands on saturated machines | The worker's cost for each request and task | Four times the counting itself, before the backoff |

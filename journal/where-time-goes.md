@@ -142,3 +142,5 @@ each byte. A plain pull's rate would give about 4 s. Cold connections and proces
 | Time until replicated | Equal shares of memory on unequal machines | Half of the machines finish in 42 s, and the last in 113 s |
 | Sorted pulls | Waiting in the count and in staging | 79% and 43% of the cores are idle with no bytes queued |
 | Counts and scans | One interpreter drives all of a node's tasks | [About 2 ms for each task](scans-by-node.md#shares-for-a-hot-shard) |
+
+[1,000 nodes and twelve pulls](thousand-nodes.md) have their own obstacles.

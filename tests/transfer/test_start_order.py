@@ -72,10 +72,18 @@ def test_queued_pulls_keep_their_snapshots_and_can_end_early():
         drop_all_and_assert_empty(mother, lab)
 
 
-@pytest.mark.parametrize("row_count", [30_000, 300_000])
-def test_100_capped_pulls_with_the_default_queue(row_count):
+@pytest.mark.parametrize(
+    ("row_count", "has_default_stall"),
+    [
+        (30_000, False),
+        (300_000, False),
+        pytest.param(30_000, True, marks=pytest.mark.xfail(reason="TH1", strict=False)),
+    ],
+)
+def test_100_capped_pulls_with_the_default_queue(row_count, has_default_stall):
     """The pulls start, or end, although the first ones are slow."""
-    table, preload = build_noise(row_count), ["tests.transfer.rare_spare_threads"]
+    table = build_noise(row_count)
+    preload = [] if has_default_stall else ["tests.transfer.rare_spare_threads"]
     with shardwire.LocalPlatform(
         {"mother": 1, "lab": 1}, core_count=1, preload=preload
     ) as platform:
