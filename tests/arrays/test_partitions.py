@@ -5,9 +5,11 @@ from datetime import UTC, datetime
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 import shardwire
 from shardwire.client import partitions
+from shardwire.model.metadata import get_original_id
 from tests.arrays.helpers import wait_until_collected
 from tests.polling import wait_until
 
@@ -77,5 +79,26 @@ def test_listing_starts_again_if_its_version_is_freed(mother, array_name, monkey
         raise shardwire.DataUnavailableError("node 0 has no intact copy")
 
     monkeypatch.setattr(partitions, "list_pieces", replace_array_and_fail)
+
+    assert mother.list_partitions(array_name)[-1].rows.stop == 10
+
+
+def test_listing_starts_again_if_compaction_has_replaced_its_record(
+    mother, array_name, monkeypatch
+):
+    mother.write(array_name, {"id": range(10)})
+    call, divide_plan = mother._session.control.call, partitions._divide_plan
+
+    def open_earlier_record(endpoint, request):
+        monkeypatch.setattr(mother._session.control, "call", call)
+        plan = call(endpoint, request)
+        return replace(plan, version_id=f"{get_original_id(plan.version_id)}+{'0' * 32}")
+
+    def fail_once(*arguments):
+        monkeypatch.setattr(partitions, "_divide_plan", divide_plan)
+        raise shardwire.DataUnavailableError("node 0 has no intact copy")
+
+    monkeypatch.setattr(mother._session.control, "call", open_earlier_record)
+    monkeypatch.setattr(partitions, "_divide_plan", fail_once)
 
     assert mother.list_partitions(array_name)[-1].rows.stop == 10

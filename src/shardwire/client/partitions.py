@@ -42,8 +42,10 @@ def list_partitions(
     except DataUnavailableError:
         # A change or a compaction may have freed the version during the listing.
         with suppress(ArrayNotFoundError):
-            session.control.call(messages.OPEN_READ, replace(request, version_id=plan.version_id))
-            raise
+            probe = replace(request, version_id=plan.version_id)
+            # After a compaction, that ID resolves to another record of the same rows.
+            if session.control.call(messages.OPEN_READ, probe).version_id == plan.version_id:
+                raise
     version, pin = pin_named_version(session, request.array, request.version_id)
     try:
         plan = session.control.call(messages.OPEN_READ, replace(request, version_id=version.id))

@@ -26,6 +26,8 @@ logger = logging.getLogger(__name__)
 
 _CLEAN_UP_WAIT_SECONDS = 0.5
 _MAX_UNBATCHED_SECONDS = 0.01
+# A batch's duration includes any pause of the node.
+_MAX_BATCH_DELAY_SECONDS = 1.0
 # A queued pull takes a longer pin and renews it later, so that the renewal rate grows with the
 # logarithm of the queue's length.
 _PIN_SECONDS_PER_POSITION = 0.05
@@ -129,7 +131,8 @@ class Coordinator:
                 if time.thread_time() - start_seconds > _MAX_UNBATCHED_SECONDS:
                     # The next batch grows, so a large plan takes at most half of the event loop.
                     # On busy cores, it has blocked the loop for longer than its CPU time.
-                    await asyncio.sleep(time.monotonic() - start_time)
+                    seconds = time.monotonic() - start_time
+                    await asyncio.sleep(min(seconds, _MAX_BATCH_DELAY_SECONDS))
         finally:
             self._has_ended = True
             self._budget.streaming_pulls.discard(self)
