@@ -346,3 +346,17 @@ Each run had three cores of a host at a load of 3 to 7 for each core, and most s
   A refresh without it would end the colocation silently, so the manual now states the refusal.
 - Earlier runs of seeds 6116 and 6118 were lost to a full disk.
 - After all drops, the largest node kept 408 MB, 193 descriptors and 148 threads, and no zombie process.
+
+## The check of 0.6.0, at a41390ae
+
+Six runs at once, each on 4 to 9 of 32 otherwise idle cores. None had a wrong answer, lost data or a leak.
+
+| Run | Result |
+|---|---|
+| `local`, seed 6201, 100 faults | **P3:** deletes 2.2 s at p99 |
+| `local --profiles bulk_processes`, seed 6202 | **P3:** updates 2.15 s. A killed bulk process also made its worker log a traceback, which is fixed |
+| `local --profiles backups`, seed 6203, 40 faults | **P3:** deletes 2.0 s, updates 2.3 s, the source's row commands 3.0 s |
+| `pipelines`, seed 6204, 100 faults; `rack-loss`, seed 6206 | No violation |
+| `catalog`, seed 6205 | Two episodes without a violation. The time limit ended the third, so the logs were not checked |
+
+The checker classed the three `local` runs as overloaded.

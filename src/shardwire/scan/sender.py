@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from shardwire.bulk.channel import ChannelClosedError
 from shardwire.context import WorkerContext
 from shardwire.encoding import SELECTED_ROWS, SIZE, STORED_BYTES
 from shardwire.model.traffic import CLIENTS_PEER
@@ -173,6 +174,9 @@ def _run_task(job: Job, call: DataCall, function: Callable[[], Result]) -> Resul
     """
     try:
         return job.submit_task(function, call.is_abandoned).result()
+    except ChannelClosedError:
+        # The stream's bulk process has exited, which its pool handles.
+        raise
     except Exception as error:
         raise describe_error("fetch", error).to_exception() from None
 
