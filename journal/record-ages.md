@@ -11,9 +11,8 @@ holders cannot renew during such faults either (CR1, CR2, CR6, HI1).
 | Always continue from saved ages | Built first. It failed `test_catalog_outage_does_not_count_toward_a_ttl`, rightly: a fault can stop a holder before the leader notices it, and the holder then had 1 s left. It also wrote in a healthy cluster. |
 | The first interruption resets an age, and later ones continue from the saved one | Chosen. One fault behaves as before, an undisturbed leader saves nothing, and recurring faults at most double the counted time. |
 
-The save replaces the write that probed the catalog before an expiry. It is due after 1 s, and then
+The save replaces the write that probed the catalog before an expiry. It is due in the second pass, and then
 after a quarter of the time since the interruption, so the cost of a long-lived pin is logarithmic.
-Interruptions less than 1 s apart still stop all expiry, but then nobody can be sure to renew.
 
 With the 9 s restarts, the whole test now takes 33 s. A live client's pin survives restarts of the
 leader or of etcd every 4 s, while a dead client's expires.

@@ -3,6 +3,7 @@
 import pytest
 
 from shardwire.arrays import record_ages, records
+from shardwire.arrays.expiry import EXPIRY_INTERVAL_SECONDS
 from shardwire.arrays.leases import LEASE_PREFIX
 from shardwire.arrays.messages import LEASE_RENEWAL_SECONDS, LEASE_TTL_SECONDS
 from shardwire.arrays.pins import KEY_UPLOAD_PREFIX, PIN_PREFIX, list_pins
@@ -74,6 +75,21 @@ async def test_records_of_dead_holder_expire_between_interruptions(
         await run_leader(expiry, period_seconds)
         expiry, seconds = await interrupt(expiry), seconds + period_seconds
     assert seconds >= LEASE_TTL_SECONDS
+
+
+@with_interruptions
+@pytest.mark.parametrize("is_renewed", [False, True])
+async def test_expiry_continues_between_frequent_interruptions(catalog, interrupt, is_renewed):
+    """KA34: each leader has time for only two passes."""
+    expiry = ManualExpiry(catalog)
+    for index in range(int(LEASE_TTL_SECONDS / EXPIRY_INTERVAL_SECONDS) + 3):
+        if is_renewed and index % 14 == 0:
+            await renew_by_lease(catalog, PIN_KEY)
+        await expiry.expire_records()
+        expiry.time += EXPIRY_INTERVAL_SECONDS
+        await expiry.expire_records()
+        expiry = await interrupt(expiry)
+    assert bool(await catalog.get(PIN_KEY)) == is_renewed
 
 
 @with_interruptions

@@ -27,7 +27,7 @@ AGES_KEY = "record-ages"
 _UNSAVED_SHARE = 0.25
 # And at most this share of a tag's ttl.
 _UNSAVED_TTL_SHARE = 0.01
-_MIN_SAVE_INTERVAL_SECONDS = 1.0
+_MIN_TAG_SAVE_INTERVAL_SECONDS = 1.0
 # Bounds the tags, and the other records, in a write. The oldest expire first, and others then
 # replace them.
 _MAX_SAVED_COUNT = 4096
@@ -105,11 +105,11 @@ class RecordAges:
     async def save_ages(self, catalog: Catalog, now: float, is_required: bool) -> None:
         """Write the ages as of `now`, if that is due or `is_required`."""
         ttls = {each: ttl for each, ttl in self._tag_ttls.items() if ttl is not None}
-        interval = min(
+        tag_interval = _UNSAVED_TTL_SHARE * min(ttls.values(), default=math.inf)
+        is_due = now - self._save_time > min(
             _UNSAVED_SHARE * (self._save_time - self._start_time),
-            _UNSAVED_TTL_SHARE * min(ttls.values(), default=math.inf),
+            max(tag_interval, _MIN_TAG_SAVE_INTERVAL_SECONDS),
         )
-        is_due = now - self._save_time >= max(interval, _MIN_SAVE_INTERVAL_SECONDS)
         if not (is_required or self._must_save or (is_due and (self._inherited_ids or ttls))):
             return
         times = self._renewal_times
