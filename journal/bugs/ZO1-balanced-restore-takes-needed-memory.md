@@ -12,7 +12,9 @@
   layout was that of a plan without one node of the large domain.
 - **Tests:** `tests/backup/test_restore_capacity.py`, `tests/backup/test_balance.py`.
 - **Cost:** Such a restore can leave the small domains emptier than the mean.
-- **Limit:** A new catalog lists no other arrays, so a restore assumes that they have two replicas.
+- **Remainder:** A new catalog lists no other arrays, so a restore assumed that they had two replicas. If the
+  domains are unequal enough for that to matter, it now reads each array's newest backup record:
+  `test_restore_leaves_memory_for_array_that_only_a_backup_lists`.
 - **Recurrence:** The other arrays' `replicas` came from the collection loop's records, which are empty
   until a started node's first pass. A full run failed with equal utilization (44.7, 44.7 and 20.7 MB),
   and delaying that pass reproduced it in every run. The plan now reads the catalog.

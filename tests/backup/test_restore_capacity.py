@@ -134,3 +134,19 @@ def test_restore_leaves_memory_for_array_with_more_replicas(
 
         ordered = dict(reversed(tables.items())) if has_trigger else tables
         assert_restores_after_power_loss(cluster, client, ordered)
+
+
+def test_restore_leaves_memory_for_array_that_only_a_backup_lists(create_cluster):
+    """ZO1: only its backup shows that `replicated` needs most of node 2."""
+    cluster = start_cluster(create_cluster, "abc", [128, 128, 64])
+    tables = {"single": generate_random_table(110, 2), "replicated": generate_random_table(50, 1)}
+    with cluster.connect(timeout=20) as client:
+        client.write("replicated", tables["replicated"], replicas=3)
+        single, middle_row = tables["single"], len(tables["single"]) // 2
+        shards = [single[:middle_row], single[middle_row:], single[:0]]
+        client.write_shards("single", shards, replicas=1)
+        for name in tables:
+            client.create_backup(name)
+            client.drop(name)
+
+        assert_restores_after_power_loss(cluster, client, tables)

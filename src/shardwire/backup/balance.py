@@ -8,8 +8,10 @@ from bisect import bisect
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 
 from shardwire.backup import messages
+from shardwire.backup.inventory import BackupLocation, collect_inventory, read_record
 from shardwire.backup.messages import HolderMoves
 from shardwire.cluster.calls import get_peer_caller
 from shardwire.cluster.domains import Domains, map_domains
@@ -61,10 +63,27 @@ async def plan_holder_moves(
     mean_budget = sum(budget_bytes for _, budget_bytes in loads.values()) // max(1, len(loads))
     all_loads = {member.node: loads.get(member.node, (0, mean_budget)) for member in members}
     domains = map_domains(members)
-    target_bytes = compute_target_bytes(saved_bytes, all_loads, domains, replicas, max_replicas)
+    compute_targets = partial(compute_target_bytes, saved_bytes, all_loads, domains, replicas)
+    if compute_targets(max_replicas) != compute_targets(len(domains)):
+        # A new catalog lists no arrays.
+        max_replicas = max([max_replicas, *await _list_saved_replicas(context)])
+    target_bytes = compute_targets(max_replicas)
     if target_bytes is not None and target_bytes.keys() != loads.keys():
         return HolderMoves()
     return compute_holder_moves(saved_bytes, loads, target_bytes)
+
+
+async def _list_saved_replicas(context: ControlContext) -> list[int]:
+    """Return the `replicas` of each array's newest readable backup."""
+    inventory, counts = await collect_inventory(context, None), []
+    newest = {each.backup.name: each for each in inventory.locations if not each.backup.error}
+
+    async def read_replicas(location: BackupLocation) -> None:
+        with suppress(DataUnavailableError):
+            counts.append((await read_record(context, location)).version.replicas)
+
+    await map_concurrently(read_replicas, newest.values(), MAX_CONCURRENT_SHARDS)
+    return counts
 
 
 def compute_target_bytes(
