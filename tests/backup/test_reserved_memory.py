@@ -1,5 +1,7 @@
 """WI8: a restore uses the memory that a wiped node has reserved for the same extents."""
 
+from pathlib import Path
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -67,4 +69,31 @@ def test_restore_fits_while_all_missing_copies_are_being_fetched():
         client.restore_backup("events", replace=True)
 
         platform.get_node("lab", 0).kill(wipe=True)
+        assert client.read("events").read_all().equals(table)
+
+
+@pytest.mark.xfail(raises=shardwire.InsufficientMemoryError, strict=True, reason="CI9")
+def test_restore_frees_the_copies_of_an_interrupted_repair():
+    """CI9: repair fills node 0 just after node 1 has returned, and can no longer commit."""
+    table = pa.table({"x": np.random.default_rng(0).integers(0, 1 << 63, 10 << 20)})
+    with shardwire.LocalPlatform(
+        {"lab": 3}, node_memory_bytes=64 << 20, preload=["tests.backup.late_repair_copies"]
+    ) as platform:
+        client, nodes = platform.connect("lab"), platform.list_nodes("lab")
+        client.write("events", table)
+        client.create_backup("events")
+        marker = Path(nodes[0].config.state_directory) / "late-copies"
+        marker.touch()
+        nodes[1].kill(wipe=True)
+        restart_empty(platform, "lab", [0])
+        wait_until(marker.read_text)
+        nodes[1].start()
+        wait_until(lambda: client.get_status().nodes[1].is_alive)
+        # Node 0 has learned that node 1 lacks their common extents.
+        wait_until(lambda: not client.get_status().nodes[0].reserved_bytes)
+        marker.unlink()
+        wait_until(lambda: client.get_status().nodes[0].used_bytes > 45 << 20)
+
+        client.restore_backup("events", replace=True)
+
         assert client.read("events").read_all().equals(table)

@@ -128,6 +128,8 @@ class WriteTicket(Struct, frozen=True, kw_only=True):
     # A background writer leaves half of a node's free memory to other writers.
     is_background: bool = False
     uses_headroom: bool = False
+    # Pins keep what this background writer replaces, so the headroom is its last resort.
+    is_beside_pins: bool = False
 
 
 class WritePlan(Struct, frozen=True, kw_only=True):

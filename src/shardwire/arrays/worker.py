@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shardwire.arrays import layout, messages
+from shardwire.arrays.background_memory import allocate_in_background
 from shardwire.arrays.messages import ExtentProof, StagedExtent, StagedShard, WriteTicket
 from shardwire.arrays.received_blocks import (
     check_user_values,
@@ -31,7 +32,6 @@ from shardwire.encoding import (
 from shardwire.errors import (
     CorruptDataError,
     DataUnavailableError,
-    InsufficientMemoryError,
     InvalidRequestError,
     PermissionDeniedError,
 )
@@ -253,7 +253,7 @@ def _store_extent(
         def allocate_table() -> BlockTable:
             _refuse_if_draining(context)
             if ticket.is_background:
-                _check_background_share(context, ticket)
+                return allocate_in_background(context, ticket, target, request.block_sizes)
             return target.allocate_table(request.block_sizes)
 
         extent = replace(write_blocks(allocate_table), holders=(context.config.node,))
@@ -320,13 +320,6 @@ def _gather_inline_rows(rows: Sequence[messages.InlineRows], ticket: WriteTicket
 def _refuse_if_draining(context: WorkerContext) -> None:
     if (member := context.directory.get_member(context.config.node)) and member.is_draining:
         raise DataUnavailableError(f"node {member.node} is draining, and takes no new extents")
-
-
-def _check_background_share(context: WorkerContext, ticket: WriteTicket) -> None:
-    usage, held_bytes = context.store.get_usage(), context.store.get_held_bytes(ticket.intent_id)
-    free_bytes = max(0, usage.free_bytes + (usage.headroom_bytes if ticket.uses_headroom else 0))
-    if held_bytes > free_bytes:
-        raise InsufficientMemoryError(f"a background writer has {held_bytes=} and {free_bytes=}")
 
 
 def _combine_proofs(ticket: WriteTicket, proofs: Sequence[ExtentProof]) -> Extent:

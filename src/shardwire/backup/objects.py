@@ -162,29 +162,33 @@ class ObjectFiles:
         directory, failures = get_array_directory(self._context.config, request.array), {}
         self._bases.update_index(request.target.attempt_id)
 
-        def load_object(object_id: str, source_nodes: Sequence[int]) -> None:
+        def load_object(object_id: str, source_nodes: Sequence[int], uses_headroom: bool) -> None:
             lease.require_valid()
             try:
-                self._load_object(request, directory.get_object_path(object_id), object_id)
+                path = directory.get_object_path(object_id)
+                self._load_object(request, path, object_id, uses_headroom)
             except DataUnavailableError as error:
-                if not source_nodes or not self._load_remote_file(request, object_id, source_nodes):
+                if not source_nodes or not self._load_remote_file(
+                    request, object_id, source_nodes, uses_headroom
+                ):
                     failures[object_id] = str(error)
 
         def load_beside_repair(object_id: str, source_nodes: Sequence[int]) -> None:
             restorer = self._context.restorer
-            with restorer.claim_copy(derive_object_id(object_id, request.target.id_salt)):
+            new_id = derive_object_id(object_id, request.target.id_salt)
+            with restorer.claim_copy(new_id) as is_missing:
                 try:
-                    load_object(object_id, source_nodes)
+                    load_object(object_id, source_nodes, is_missing)
                 except InsufficientMemoryError:
                     restorer.wait_for_round(lease)
-                    load_object(object_id, source_nodes)
+                    load_object(object_id, source_nodes, is_missing)
 
         sources = request.source_nodes or repeat(())
         list(self._pool.map(load_beside_repair, request.object_ids, sources))
         return ObjectResults(failures, incarnation=self._context.store.incarnation)
 
     def _load_remote_file(
-        self, request: LoadObjectsRequest, object_id: str, nodes: Sequence[int]
+        self, request: LoadObjectsRequest, object_id: str, nodes: Sequence[int], uses_headroom: bool
     ) -> bool:
         """Load the object from the file of one of `nodes`. Return the success."""
         new_id = derive_object_id(object_id, request.target.id_salt)
@@ -192,11 +196,13 @@ class ObjectFiles:
             blocks = fetch_first_copy(self._context, nodes, request.array, object_id)
             intent_id, checksums = request.target.intent_id, _compute_checksums(blocks)
             if not self._bases.try_derive_object(intent_id, new_id, checksums, lambda: blocks):
-                self._context.store.put(intent_id, new_id, blocks)
+                self._context.store.put(intent_id, new_id, blocks, uses_headroom=uses_headroom)
             return True
         return False
 
-    def _load_object(self, request: LoadObjectsRequest, path: Path, object_id: str) -> None:
+    def _load_object(
+        self, request: LoadObjectsRequest, path: Path, object_id: str, uses_headroom: bool
+    ) -> None:
         store, intent_id = self._context.store, request.target.intent_id
         new_id = derive_object_id(object_id, request.target.id_salt)
         # This marks a copy that became corrupt since its last use, so the file replaces it.
@@ -212,7 +218,7 @@ class ObjectFiles:
             lambda: list_blocks(read_object(path, object_id), 0),
         ):
             return
-        with store.allocate(intent_id, header.block_sizes) as allocation:
+        with store.allocate(intent_id, header.block_sizes, uses_headroom) as allocation:
             allocation.table.entries[0, :, CHECKSUM] = header.checksums
             run = self._context.bulk.select_runner(sum(header.block_sizes))
             run(_load_blocks, path, object_id, allocation.table)

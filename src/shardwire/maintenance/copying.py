@@ -101,6 +101,8 @@ class _CopyJob(FetchJob):
         self._stream_scheduler = stream_scheduler
         self._copies = copies
         self._intent_id = intent_id
+        # The node must regain whatever it held, including what it held in the headroom.
+        self._is_restoration = intent_id == RESTORE_INTENT
         self._is_cancelled = is_cancelled
         self._failures: dict[str, str] = {}
         self._error: Exception | None = None
@@ -122,7 +124,7 @@ class _CopyJob(FetchJob):
 
     def _copy_object(self, copy: Copy) -> None:
         context, unreachable = self._context, self._unreachable
-        is_job = self._intent_id != RESTORE_INTENT
+        is_job = not self._is_restoration
         try:
             sources = [n for n in copy.sources if n != context.config.node and n not in unreachable]
             sources.sort(key=lambda node: not context.directory.is_alive(node))
@@ -154,10 +156,11 @@ class _CopyJob(FetchJob):
             object_id,
             sharing,
             partial(fetch_blocks, context, source, FETCH_TIMEOUT_SECONDS, object_id),
-            retag=self._intent_id != RESTORE_INTENT,
+            uses_headroom=self._is_restoration,
+            retag=not self._is_restoration,
         )
         with _active_copies.lock_object(object_id, sharing.shared_bytes):
-            if not fibers.run_blocking(partial(put_shared, uses_headroom=self._may_use_headroom())):
+            if not fibers.run_blocking(put_shared):
                 self._fetch_whole(copy, source)
 
     def _fetch_whole(self, copy: Copy, source: int) -> None:
@@ -170,19 +173,12 @@ class _CopyJob(FetchJob):
             # The retry bypasses the wire codecs, so that a defect in them costs only time.
             self._store_object(copy, source, is_compressed=False)
 
-    def _may_use_headroom(self) -> bool:
-        if self._intent_id != RESTORE_INTENT:
-            return False
-        usage = self._context.store.get_usage()
-        # Deletes keep the rest of the headroom.
-        return usage.free_bytes > -usage.headroom_bytes // 4
-
     def _store_object(self, copy: Copy, source: int, is_compressed: bool) -> None:
         context, object_id = self._context, copy.object_id
         address = context.directory.get_address(source)
         # Further objects follow, so each counts as large enough to flood the link.
         probe_link(context.rpc, address, self.link, 0 if copy.is_manifest else COALESCED_BYTES)
-        plan, uses_headroom = self.link.plan, self._may_use_headroom()
+        plan, uses_headroom = self.link.plan, self._is_restoration
         with Landing(context.store, self._intent_id, uses_headroom=uses_headroom) as landing:
             [chunk] = fetch_chunks(
                 context.rpc,
@@ -197,7 +193,7 @@ class _CopyJob(FetchJob):
             context.store.seal_extents(
                 chunk.allocation,
                 {object_id: b""},
-                retag=self._intent_id != RESTORE_INTENT,
+                retag=not self._is_restoration,
                 exclusions=chunk.header.content.exclusions,
             )
         context.traffic.record_received(context.config.cluster, chunk.sample.wire_bytes)

@@ -22,6 +22,8 @@ logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS = 3.0
 _POLL_SECONDS = 0.1
+# The reservation overestimates shared blocks, so it leaves this share of the headroom to manifests.
+_UNRESERVED_HEADROOM_SHARE = 1 / 16
 # Covers 625 GB in 11 hours.
 _SCRUB_BYTES_PER_SECOND = 16e6
 # Applies after a corrupt copy is found. Covers 625 GB in 10 minutes.
@@ -44,13 +46,18 @@ class Restorer:
         self._missing: dict[str, Copy] = {}
         self._round_ended = threading.Event()
         self._round_ended.set()
-        self._is_failing = False
+        self._is_failing = self._has_listing = False
         # The copies that every other holder lacks too. They get no reservation.
         self._lost_ids: set[str] = set()
         self._retired_ids: Collection[str] = ()
         # The number of jobs that are storing each object. Their allocations count as used memory.
         self._claim_counts = Counter[str]()
         self._fetching_ids: set[str] = set()
+
+    @property
+    def needs_headroom(self) -> bool:
+        """Whether copies without a reservation may still arrive. Other memory may not be free."""
+        return not self._has_listing or (bool(self._missing) and not self._is_failing)
 
     def set_missing_copies(self, copies: Sequence[Copy], retired_ids: Collection[str] = ()) -> None:
         """`retired_ids` get no reservation, because they mostly share the blocks of the others."""
@@ -62,6 +69,7 @@ class Restorer:
                 if len(copy.sources) > 1 and copy.object_id not in self._claim_counts
             }
             self._reserve_memory()
+            self._has_listing = True
             if self._missing and self._round_ended.is_set():
                 self._round_ended = start_background_thread(self._run_round, "restore")
 
@@ -71,18 +79,20 @@ class Restorer:
         return is_queued or object_id in self._claim_counts or self._store.contains(object_id)
 
     @contextmanager
-    def claim_copy(self, object_id: str) -> Iterator[None]:
+    def claim_copy(self, object_id: str) -> Iterator[bool]:
         """Leave a missing copy, and the memory reserved for it, to a job that stores it now.
 
         A collection pass lists the copy as missing until it is sealed, but reserves nothing for it.
+        The result is whether it was missing, and may therefore use the headroom.
         """
         with self._lock:
             # A full node has no memory for a second copy of an object that it is fetching.
             self._lock.wait_for(lambda: object_id not in self._fetching_ids)
+            is_missing = object_id in self._missing
             self._release_copy(object_id)
             self._claim_counts[object_id] += 1
         try:
-            yield
+            yield is_missing
         finally:
             with self._lock:
                 self._claim_counts -= Counter([object_id])
@@ -114,10 +124,13 @@ class Restorer:
 
     def _run_round(self) -> None:
         lower_thread_priority()
-        # Manifests come first. IDs are random, so their order spreads the load over the sources.
-        queue = deque(
-            sorted(self._missing.values(), key=lambda c: (not c.is_manifest, c.object_id))
-        )
+
+        def get_priority(copy: Copy) -> tuple[bool, bool, str]:
+            # IDs are random, so their order spreads the load over the sources.
+            return not copy.is_manifest, copy.object_id in self._retired_ids, copy.object_id
+
+        with self._lock:
+            queue = deque(sorted(self._missing.values(), key=get_priority))
         object_count = len(queue)
         try:
             copies = iter(partial(self._take_next, queue), None)
@@ -149,10 +162,12 @@ class Restorer:
             return store.release_reservation(RESTORE_INTENT)
         # The running fetches have already drawn their memory from the reservation.
         required_bytes = max(0, required_bytes - store.get_allocated_bytes(RESTORE_INTENT))
-        max_bytes = store.get_reserved_bytes(RESTORE_INTENT) + max(0, store.get_available_bytes())
+        unreserved_bytes = int(_UNRESERVED_HEADROOM_SHARE * store.get_usage().headroom_bytes)
+        available_bytes = max(0, store.get_available_bytes(uses_headroom=True) - unreserved_bytes)
+        max_bytes = store.get_reserved_bytes(RESTORE_INTENT) + available_bytes
         # If a writer is faster, the next collection pass reserves what is left.
         with suppress(InsufficientMemoryError):
-            store.reserve(RESTORE_INTENT, min(required_bytes, max_bytes))
+            store.reserve(RESTORE_INTENT, min(required_bytes, max_bytes), uses_headroom=True)
 
     def _count_required_bytes(self, copy: Copy) -> int:
         key = copy.object_id

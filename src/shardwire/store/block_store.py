@@ -174,12 +174,20 @@ class BlockStore:
     def get_reserved_bytes(self, intent_id: str) -> int:
         return self._budget.get_reserved_bytes(intent_id)
 
-    def get_available_bytes(self) -> int:
+    def get_available_bytes(self, uses_headroom: bool = False) -> int:
         """Return the largest reservation that both the budget and the file system permit."""
         shared_memory_bytes, usage = self._arena.get_available_bytes(), self.get_usage()
-        return min(usage.free_bytes, shared_memory_bytes - usage.reserved_bytes)
+        free_bytes = usage.free_bytes + uses_headroom * usage.headroom_bytes
+        return min(free_bytes, shared_memory_bytes - usage.reserved_bytes)
 
-    def reserve(self, intent_id: str, byte_count: int, *, includes_held: bool = False) -> None:
+    def reserve(
+        self,
+        intent_id: str,
+        byte_count: int,
+        *,
+        includes_held: bool = False,
+        uses_headroom: bool = False,
+    ) -> None:
         """Set the intent's remaining reservation, or raise InsufficientMemoryError.
 
         With `includes_held`, the bytes that the intent holds count toward `byte_count`.
@@ -189,7 +197,7 @@ class BlockStore:
             self._check_intent(intent_id)
             if includes_held:
                 byte_count = max(0, byte_count - self._held_bytes[intent_id])
-            self._budget.reserve(intent_id, byte_count, available_bytes)
+            self._budget.reserve(intent_id, byte_count, available_bytes, uses_headroom)
             self._reservation_sequences[intent_id] = self._advance_sequence()
 
     def close_intent(self, intent_id: str) -> None:

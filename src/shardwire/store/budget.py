@@ -9,13 +9,16 @@ class Usage(Struct, frozen=True):
     used_bytes: int
     reserved_bytes: int
     budget_bytes: int
-    # The part of the budget that only deletes, their compaction and manifests may use.
+    # The part of the budget that only deletes, their compaction, manifests and restoration may use.
     headroom_bytes: int = 0
 
     @property
     def free_bytes(self) -> int:
         """Negative if the headroom is in use, or the budget is exceeded."""
         return self.budget_bytes - self.headroom_bytes - self.used_bytes - self.reserved_bytes
+
+    def get_available_bytes(self, uses_headroom: bool) -> int:
+        return max(0, self.free_bytes + uses_headroom * self.headroom_bytes)
 
 
 def compute_headroom(budget_bytes: int) -> int:
@@ -39,11 +42,13 @@ class Budget:
     def get_reserved_bytes(self, intent_id: str) -> int:
         return self._reservations.get(intent_id, 0)
 
-    def reserve(self, intent_id: str, byte_count: int, shared_memory_bytes: int) -> None:
+    def reserve(
+        self, intent_id: str, byte_count: int, shared_memory_bytes: int, uses_headroom: bool
+    ) -> None:
         """Set a reservation. `shared_memory_bytes` is the free space of the file system."""
         added_bytes = byte_count - self._reservations.get(intent_id, 0)
         if added_bytes > 0:
-            self._require_free_bytes(added_bytes)
+            self._require_free_bytes(added_bytes, uses_headroom)
             reserved_bytes = self.get_usage().reserved_bytes
             if reserved_bytes + added_bytes > shared_memory_bytes:
                 raise InsufficientMemoryError(
@@ -73,9 +78,9 @@ class Budget:
         if intent_id in self._reservations:
             self._reservations[intent_id] += drawn_bytes
 
-    def _require_free_bytes(self, requested_bytes: int, uses_headroom: bool = False) -> None:
+    def _require_free_bytes(self, requested_bytes: int, uses_headroom: bool) -> None:
         usage = self.get_usage()
-        available_bytes = max(0, usage.free_bytes + (usage.headroom_bytes if uses_headroom else 0))
+        available_bytes = usage.get_available_bytes(uses_headroom)
         if requested_bytes > available_bytes:
             raise InsufficientMemoryError(
                 f"memory budget exceeded: {requested_bytes=}, {available_bytes=}, "

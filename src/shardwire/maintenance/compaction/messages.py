@@ -17,6 +17,8 @@ class PlanRequest(Struct, frozen=True):
     # Whether appends continue after the shard's last extent.
     is_growing: bool
     is_pulled: bool
+    # The number of extents in the shard's earlier plans, all of which tags retain.
+    skipped_count: int = 0
 
 
 class CompactionPlan(Struct, frozen=True):

@@ -93,9 +93,17 @@ def _select_few_deletions(manifest: Manifest) -> NDArray[np.bool_]:
 
 
 def plan_runs(
-    manifest: Manifest, target_bytes: int, is_growing: bool, is_pulled: bool = False
+    manifest: Manifest,
+    target_bytes: int,
+    is_growing: bool,
+    is_pulled: bool = False,
+    skipped_count: int = 0,
 ) -> list[range]:
-    """Return disjoint ranges of extents to rewrite as one extent each. Their total is bounded."""
+    """Return disjoint ranges of extents to rewrite as one extent each. Their total is bounded.
+
+    A plan follows the earlier ones for the same manifest, which had `skipped_count` extents.
+    """
+    max_count = skipped_count + MAX_PLANNED_EXTENT_COUNT
     is_small = (manifest.logical_bytes < _SMALL_SHARE * target_bytes) & (
         manifest.row_counts < _SMALL_SHARE * MAX_EXTENT_ROWS
     )
@@ -129,7 +137,7 @@ def plan_runs(
         groups[-1] = _select_tail(manifest, groups[-1])
     runs, extent_count = [], 0
     for group in groups:
-        is_needed = len(group) > 1 and extent_count <= MAX_PLANNED_EXTENT_COUNT
+        is_needed = len(group) > 1 and extent_count <= max_count
         if is_needed and not _is_enlarging(manifest, group):
             runs.append(group)
             extent_count += len(group)
@@ -139,9 +147,10 @@ def plan_runs(
     # The extents that free the most memory come first.
     pending = np.flatnonzero(is_pending)
     pending = pending[np.argsort(-manifest.deleted_counts[pending], kind="stable")]
-    runs += [range(index, index + 1) for index in pending[:MAX_PLANNED_EXTENT_COUNT].tolist()]
+    runs += [range(index, index + 1) for index in pending[:max_count].tolist()]
     totals = np.cumsum(list(map(len, runs)))
-    return runs[: np.searchsorted(totals, MAX_PLANNED_EXTENT_COUNT, "right")]
+    start, stop = np.searchsorted(totals, [skipped_count, max_count], "right")
+    return runs[start:stop]
 
 
 def _is_enlarging(manifest: Manifest, group: range) -> bool:

@@ -71,12 +71,16 @@ class CompactionRound:
         self._incarnations: set[tuple[int, str]] = set()
         self._member_revision = context.membership.revision
 
-    async def compact_runs(self, uses_headroom: bool, is_sequential: bool) -> None:
+    async def compact_runs(
+        self, uses_headroom: bool, is_sequential: bool, has_pins: bool = False
+    ) -> None:
         """Concurrent jobs on full nodes can each take the memory for the other's second copy."""
         context, catalog = self._context, self._context.catalog
         intent = await intents.create_intent(catalog, self._version.array)
         ticket = build_node_ticket(context, self._version, intent.intent_id)
-        ticket = replace(ticket, is_background=True, uses_headroom=uses_headroom)
+        ticket = replace(
+            ticket, is_background=True, uses_headroom=uses_headroom, is_beside_pins=has_pins
+        )
         assignments = self._assign_runs()
         slots = asyncio.Semaphore(1 if is_sequential else len(assignments))
 
