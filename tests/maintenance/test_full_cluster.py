@@ -33,11 +33,6 @@ def read_values(client):
     return read_table(client, "samples")["value"].to_numpy()
 
 
-@pytest.mark.xfail(
-    raises=shardwire.InsufficientMemoryError,
-    strict=True,
-    reason="LM3: the deletion vectors exceed the headroom",
-)
 @pytest.mark.parametrize("data_type", [np.int16, np.int8])
 def test_full_cluster_deletes_scattered_rows(data_type):
     with start_full_cluster(32 * MIB, 0.955, data_type) as (client, values):

@@ -13,9 +13,11 @@ from tests.arrays.helpers import build_table, get_used_bytes, read_table
 from tests.polling import wait_until
 
 
-@pytest.fixture(scope="module")
-def platform():
-    preload = ["tests.maintenance.suspended_compaction"]
+@pytest.fixture(
+    scope="module", params=[[], ["tests.query.forced_deletion_filters"]], ids=["vectors", "filters"]
+)
+def platform(request):
+    preload = ["tests.maintenance.suspended_compaction", *request.param]
     with shardwire.LocalPlatform({"mother": 3, "lab": 2}, preload=preload) as result:
         yield result
 

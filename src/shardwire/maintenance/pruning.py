@@ -10,6 +10,7 @@ from shardwire.errors import ShardwireError
 from shardwire.expressions import Filter, compile_filter
 from shardwire.expressions.projection import list_input_indices
 from shardwire.maintenance.messages import PinnedSelection
+from shardwire.manifest.deletions import list_deletion_blocks
 from shardwire.model.schema import cache_by_schema_size, deserialize_schema, qualify_filter
 from shardwire.store import BlockStore, StoredObject
 
@@ -48,8 +49,8 @@ def prune_extent(
                 excluding_filters.append(where)
             else:
                 retained_columns.update(columns)
-            # The deletion vector, if there is one.
-            retained_columns.add(len(deserialize_schema(selection.schema)))
+            column_count = len(deserialize_schema(selection.schema))
+            retained_columns.update(list_deletion_blocks(stored, column_count))
         store.retain_blocks(extent_id, retained_columns, excluding_filters, max_sequence)
 
 

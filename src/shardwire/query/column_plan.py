@@ -22,7 +22,7 @@ from shardwire.encoding.layout import count_fixed_bytes, read_header
 from shardwire.errors import DataUnavailableError
 from shardwire.expressions.rows import GetBlock
 from shardwire.manifest.bounds import remap_bounds
-from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows, load_live_rows
+from shardwire.manifest.deletions import list_live_rows, load_live_rows, read_deleted_rows
 from shardwire.manifest.lineage import get_ancestry, get_lineage
 from shardwire.model.metadata import Extent
 from shardwire.model.schema import deserialize_schema
@@ -71,7 +71,7 @@ class WideningPlan(ExtentPlan):
         row_count, column_count = base.row_count + base.deleted_count, len(self.schema)
         changed, live_indices, sources = {}, None, None
         if base.deleted_count:
-            is_deleted = decode_deletion_vector(get_block(column_count), row_count)
+            is_deleted = read_deleted_rows(get_block, column_count, row_count)
             live_indices = list_live_rows(is_deleted)
             # A deleted value that the new type cannot hold must not fail the change.
             sources = np.where(is_deleted, live_indices[0], np.arange(row_count))
@@ -130,8 +130,7 @@ class LayoutPlan(ExtentPlan):
         """Return a whole extent, for a base that some of its holders cannot share."""
         row_count, live_indices = base.row_count + base.deleted_count, None
         if base.deleted_count:
-            deletion_vector = get_block(len(self.schema))
-            live_indices = list_live_rows(decode_deletion_vector(deletion_vector, row_count))
+            live_indices = list_live_rows(read_deleted_rows(get_block, len(self.schema), row_count))
         blocks = [
             encode_nulls(self._added_types[index], row_count)
             if source is None

@@ -9,6 +9,7 @@ import pyarrow as pa
 from shardwire.encoding import Block, Indices
 from shardwire.expressions import Filter
 from shardwire.expressions.rows import GetBlock
+from shardwire.manifest.deletion_filters import Condition
 from shardwire.manifest.lineage import NEW_ORIGIN, Ancestry
 from shardwire.model.metadata import Extent
 
@@ -26,6 +27,8 @@ class RewrittenBlocks(NamedTuple):
     ancestry: Ancestry = NEW_ORIGIN
     # For an upsert: the indices of the staged rows that match.
     matched_rows: Indices | None = None
+    # For a delete: what a full node may store instead of the deletion vector.
+    condition: Condition | None = None
 
     @property
     def is_delete(self) -> bool:

@@ -30,7 +30,7 @@ from shardwire.expressions.key_index import KeyIndex, list_key_ranges
 from shardwire.expressions.rows import GetBlock
 from shardwire.expressions.subsets import build_key_test, resolve_key_columns
 from shardwire.limits import MAX_KEY_COLUMN_COUNT, check_limit
-from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows
+from shardwire.manifest.deletions import list_live_rows, read_deleted_rows
 from shardwire.manifest.lineage import record_update
 from shardwire.model.metadata import Extent
 from shardwire.model.schema import get_field_id
@@ -158,7 +158,7 @@ class UpsertPlan(ExtentPlan):
             return RewrittenBlocks({}, None, matched_rows=matched_rows)
         live_indices, ranks = None, np.arange(row_count) if indices is None else indices
         if base.deleted_count:
-            is_deleted = decode_deletion_vector(get_block(len(self.schema)), row_count)
+            is_deleted = read_deleted_rows(get_block, len(self.schema), row_count)
             live_indices = list_live_rows(is_deleted)
             ranks = np.searchsorted(live_indices, ranks)
         ancestry = record_update(base, ranks, (get_field_id(self.schema[i]) for i in changed))

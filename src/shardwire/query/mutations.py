@@ -311,7 +311,7 @@ class MutationService:
             manifest = load_manifest(context, request.assignment.shard)
             indices = [request.extent_indices[position] for position in positions]
             bases = [(base, dropped_bytes[base.id]) for base in map(manifest.__getitem__, indices)]
-            shared = writer.share_extents(plan.derive_extents(bases))
+            shared = writer.share_extents(plan.derive_extents(bases), len(plan.schema))
             for position, index, (base, _), result in zip(
                 positions, indices, bases, shared, strict=True
             ):

@@ -3,6 +3,8 @@
 import math
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
 from itertools import accumulate, islice, pairwise
 
 import numpy as np
@@ -30,9 +32,15 @@ from shardwire.encoding import (
     measure_selections,
 )
 from shardwire.encoding.bitmaps import build_bitmap
-from shardwire.errors import DataUnavailableError
+from shardwire.errors import DataUnavailableError, InsufficientMemoryError
 from shardwire.expressions.rows import GetBlock
 from shardwire.manifest.bounds import measure_block_bounds, update_bounds
+from shardwire.manifest.deletions import (
+    build_deletion_filter,
+    decode_deletion_vector,
+    encode_deletion_vector,
+    read_deleted_rows,
+)
 from shardwire.manifest.lineage import NEW_ORIGIN, Ancestry, assign_ancestry, slice_ancestry
 from shardwire.model.metadata import Extent, generate_id
 from shardwire.model.schema import serialize_schema
@@ -44,6 +52,7 @@ from shardwire.query.messages import (
     DeriveExtentsResponse,
 )
 from shardwire.rpc.data_server import DataCall
+from shardwire.store.segment import PAGE_BYTES
 from shardwire.system.checksum import compute_checksum
 
 _DERIVE_TIMEOUT_SECONDS = 0.5
@@ -55,6 +64,8 @@ _SPLIT_THRESHOLD_BYTES = 2 * MAX_EXTENT_BYTES
 
 # Compaction copies an extent whose pages have more unused bytes than both of these.
 _MAX_GAP_SHARE, _MIN_GAP_BYTES = 1 / 16, 32 << 10
+# Vectors of up to this share of their extents leave at least half of the headroom to compaction.
+_MAX_VECTOR_SHARE = 1 / 128
 
 # New extents, and the store incarnation of each of their holders.
 Replacement = tuple[list[Extent], set[tuple[int, str]]]
@@ -80,22 +91,65 @@ class ReplacementWriter:
         derivation = self._assign_holders(
             _describe_derivation(base, rewritten, get_block), is_delete
         )
-        if derivation is not None and (
-            is_delete
-            or not _is_overgrown(base, derivation.extent, [*changed.values()], len(self._schema))
+        derived = None
+        if derivation is not None and is_delete:
+            derived = self._delete_rows(base, derivation, rewritten)
+        elif derivation is not None and not _is_overgrown(
+            base, derivation.extent, [*changed.values()], len(self._schema)
         ):
+            derivation = self._replace_filter(derivation, len(self._schema))
             [derived] = self._derive_on_holders(
-                [derivation], _DERIVE_TIMEOUT_SECONDS, is_delete, verifies=blocks is not None
+                [derivation], _DERIVE_TIMEOUT_SECONDS, False, verifies=blocks is not None
             )
-            if derived is not None:
-                return derived
+        if derived is not None:
+            return derived
         columns = range(len(self._schema))
         blocks = blocks or [changed[i] if i in changed else get_block(i) for i in columns]
         return self.upload_rows(blocks, rewritten.live_indices, extent_index, rewritten.ancestry)
 
-    def share_extents(self, derivations: Sequence[Derivation]) -> list[Replacement | None]:
+    def _delete_rows(
+        self, base: Extent, derivation: Derivation, rewritten: RewrittenBlocks
+    ) -> Replacement | None:
+        """Large vectors of all extents would exceed the headroom, so a filter replaces them."""
+        derive = partial(self._derive_on_holders, timeout=_DERIVE_TIMEOUT_SECONDS, verifies=True)
+        column_count, condition = len(self._schema), rewritten.condition
+        vector = derivation.replacements[column_count]
+        if condition and len(vector) > max(PAGE_BYTES, _MAX_VECTOR_SHARE * base.stored_bytes):
+            with suppress(InsufficientMemoryError):
+                return derive([derivation], uses_headroom=False)[0]
+            is_deleted = decode_deletion_vector(vector, base.row_count + base.deleted_count)
+            with self._context.store.open(base.id) as stored:
+                arguments = build_deletion_filter(condition, stored, column_count, is_deleted)
+            if arguments and sum(map(len, arguments[0].values())) < len(vector):
+                derivation = Derivation(derivation.extent, *arguments)
+        return derive([derivation], uses_headroom=True)[0]
+
+    def _replace_filter(self, derivation: Derivation, column_count: int) -> Derivation:
+        """Store a vector if the base has a deletion filter, whose columns may change or move."""
+        extent = derivation.extent
+        if not extent.deleted_count:
+            return derivation
+        with self._context.store.open(extent.id) as stored:
+            if stored.block_count <= column_count + 1:
+                return derivation
+            row_count = extent.row_count + extent.deleted_count
+            is_deleted = read_deleted_rows(stored.get_block, column_count, row_count)
+        indices = derivation.base_indices or list(range(column_count + 1))
+        vector = {len(indices) - 1: encode_deletion_vector(is_deleted)}
+        return Derivation(extent, {**derivation.replacements, **vector}, indices)
+
+    def share_extents(
+        self, derivations: Sequence[Derivation], base_column_count: int
+    ) -> list[Replacement | None]:
         """Store extents without reading their blocks. None marks one that a holder cannot share."""
-        assigned = [self._assign_holders(each, True) for each in derivations]
+
+        def prepare_derivation(derivation: Derivation) -> Derivation | None:
+            with suppress(DataUnavailableError):
+                derivation = self._replace_filter(derivation, base_column_count)
+                return self._assign_holders(derivation, True)
+            return None
+
+        assigned = list(map(prepare_derivation, derivations))
         usable = list(filter(None, assigned))
         results = iter(
             self._derive_on_holders(usable, _SHARE_TIMEOUT_SECONDS, False, verifies=False)

@@ -32,11 +32,8 @@ from shardwire.expressions.parsing import parse_sql
 from shardwire.expressions.rows import BlockRows, GetBlock
 from shardwire.expressions.subsets import resolve_key_columns
 from shardwire.limits import MAX_FILTER_LENGTH, MAX_QUERY_LENGTH, check_limit
-from shardwire.manifest.deletions import (
-    decode_deletion_vector,
-    encode_deletion_vector,
-    list_live_rows,
-)
+from shardwire.manifest.deletion_filters import describe_condition
+from shardwire.manifest.deletions import encode_deletion_vector, list_live_rows, read_deleted_rows
 from shardwire.manifest.lineage import record_delete, record_update
 from shardwire.model.metadata import Extent
 from shardwire.model.schema import deserialize_schema, get_field_id, is_nested_type, is_string_type
@@ -46,15 +43,22 @@ from shardwire.query.keyed_plan import UpsertPlan
 from shardwire.query.messages import Mutation
 from shardwire.query.patching import splice_rows
 
+# Every extent would store a longer condition, and every reader compile it.
+_MAX_CONDITION_LENGTH = 4096
+
 
 class MutationPlan(ExtentPlan):
     """An update or a delete."""
 
     def __init__(self, mutation: Mutation, schema: pa.Schema) -> None:
         super().__init__(schema, schema)
+        self._condition = None
         if mutation.where is not None:
             # compile_filter could wait for a thread that waits for this thread's compilation lock.
             self.filter = Filter(parse_sql(mutation.where, "filter", MAX_FILTER_LENGTH), schema)
+            is_plain_delete = mutation.assignments is None and mutation.rows is None
+            if is_plain_delete and len(mutation.where) <= _MAX_CONDITION_LENGTH:
+                self._condition = describe_condition(mutation.where, self.filter, schema)
         self._assignments, compiler = None, Compiler(schema)
         if mutation.assignments is not None:
             self._assignments = _compile_assignments(mutation.assignments, compiler)
@@ -70,7 +74,7 @@ class MutationPlan(ExtentPlan):
         get_block, column_count = cache(get_block), len(self.schema)
         is_deleted = np.zeros(base.row_count + base.deleted_count, np.bool_)
         if base.deleted_count:
-            is_deleted = decode_deletion_vector(get_block(column_count), len(is_deleted))
+            is_deleted = read_deleted_rows(get_block, column_count, len(is_deleted))
         is_match, was_live = np.zeros_like(is_deleted), ~is_deleted
         is_match[slice(None) if indices is None else indices] = True
         ranks = np.flatnonzero(is_match[was_live] if base.deleted_count else is_match)
@@ -96,7 +100,7 @@ class MutationPlan(ExtentPlan):
             ancestry = record_update(base, ranks, (get_field_id(self.schema[i]) for i in changed))
         blocks = list(map(get_latest_block, range(column_count)))
         live_indices = list_live_rows(is_deleted) if is_deleted.any() else None
-        return RewrittenBlocks(changed, blocks, live_indices, ancestry)
+        return RewrittenBlocks(changed, blocks, live_indices, ancestry, condition=self._condition)
 
     def _assign_columns(
         self,

@@ -40,7 +40,7 @@ from shardwire.maintenance.compaction.messages import (
 from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.manifest.bounds import measure_block_bounds
-from shardwire.manifest.deletions import decode_deletion_vector, list_live_rows
+from shardwire.manifest.deletions import list_live_rows, read_deleted_rows
 from shardwire.manifest.lineage import assign_ancestry, concatenate_ancestries
 from shardwire.manifest.provenance import concatenate_provenance
 from shardwire.manifest.storage import load_manifest, save_manifest
@@ -64,7 +64,11 @@ def register_compaction(context: WorkerContext) -> None:
     def plan_runs(request: messages.PlanRequest, call: DataCall) -> messages.CompactionPlan:
         manifest = load_manifest(context, request.shard)
         ranges = policy.plan_runs(
-            manifest, request.target_bytes, request.is_growing, request.is_pulled
+            manifest,
+            request.target_bytes,
+            request.is_growing,
+            request.is_pulled,
+            request.skipped_count,
         )
         runs = (manifest[each.start : each.stop] for each in ranges)
         return messages.CompactionPlan(
@@ -164,7 +168,7 @@ def _merge_extents(
 ) -> list[Block]:
     """`run_task` gives each few columns a turn on the worker's scheduler."""
     types, gathered = deserialize_schema(schema).types, list[Block]()
-    live_rows = list(map(_read_live_rows, run, tables))
+    live_rows = list(map(partial(_read_live_rows, len(types)), run, tables))
 
     def merge_columns(columns: slice) -> None:
         sources = (BlockTable(memory, entries[:, columns]) for memory, entries in tables)
@@ -191,9 +195,14 @@ def _merge_blocks(
     return blocks
 
 
-def _read_live_rows(extent: Extent, table: BlockTable) -> Indices | None:
+def _read_live_rows(column_count: int, extent: Extent, table: BlockTable) -> Indices | None:
     """Return None if all rows are live."""
     if not extent.deleted_count:
         return None
-    [block] = list_blocks(copy_verified_blocks(BlockTable(table.memory, table.entries[:, -1:])), 0)
-    return list_live_rows(decode_deletion_vector(block, extent.row_count + extent.deleted_count))
+
+    def get_block(index: int) -> Block:
+        source = BlockTable(table.memory, table.entries[:, index : index + 1])
+        return list_blocks(copy_verified_blocks(source), 0)[0]
+
+    row_count = extent.row_count + extent.deleted_count
+    return list_live_rows(read_deleted_rows(get_block, column_count, row_count))
