@@ -43,3 +43,19 @@ that case in 2 of 2 runs, at 99.6% and 98.9%. It was not adopted, and was not ru
 
 Another attempt must let a rebooted node restore whatever it held. Limiting compaction beside pins to restoration's
 quarter of the headroom was not tried.
+
+## The third attempt
+
+No node exceeds its budget, and restoration may use all of it. So a node regains whatever it held.
+
+| Part | Reason |
+|---|---|
+| Restoration reserves and uses the whole headroom, and fetches current versions first | The reservation keeps writers, deletes and compaction from filling the node first, which was the reason for the quarter |
+| Compaction gets no headroom on a node that is restoring | The copies of retired versions have no reservation |
+| Compaction leaves 1/16 of the headroom | A restored copy can take a page more than its original, which is 0.2% of an extent of 2 MB |
+| Beside pins it leaves 1/4, and takes none until the last round's pins have ended | A long pin keeps what a round replaces, and deletes still need their pages |
+| Beside pins, only a node without room for one extent gives its headroom | Writers then lose less than an extent (SW1) |
+| [Deletion filters](deletion-filters.md) | Vectors no longer take half of the headroom, and a second delete needs little of it |
+
+A node that writers fill between its start and its first collection pass can still lose its headroom to restoration.
+It then refuses deletes until an array is dropped, which is better than a missing copy.

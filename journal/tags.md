@@ -68,4 +68,3 @@ because consecutive IDs had taken no space before and did afterward.
 - Rebalancing leaves a tag's copies where they are, so moved extents are stored twice until the tag goes.
 - The leader's expiry lists all pins about three times a second, and each pin on a retired version lists
   them once. Both now grow with the number of tags. More than 1,024 in a cluster were not measured.
-- A plan has at most 1,024 extents of a shard. If a tag holds all of those, the shard's other extents wait.

@@ -7,4 +7,3 @@
 - **Fix:** [That change was undone](../delete-overdraft.md#why-that-was-undone-too).
 - **Failed attempts:** Restoration in the whole headroom passed the case, but can leave deletes no memory.
 - **Test:** `test_reboots_lose_no_rows_when_a_long_pin_follows_short_pins`.
-- **Cost:** LM7 and LM8 are open again.

@@ -5,4 +5,3 @@
 - **Cause:** The first round beside a pin could use the headroom, although the pin kept all that it replaced.
 - **Fix:** [That change was undone](../delete-overdraft.md).
 - **Test:** `test_compaction_beside_a_long_pin_leaves_memory_to_writers`.
-- **Cost:** LM8 is open again.

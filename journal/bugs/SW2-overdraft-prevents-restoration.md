@@ -6,4 +6,3 @@
 - **Cause:** Deletes and compaction could exceed the budget, and restoration could not.
 - **Fix:** [That change was undone](../delete-overdraft.md).
 - **Test:** `test_rebooted_node_regains_its_copies_after_deletes_beside_pins`.
-- **Cost:** LM3 and LM7 are open again.

@@ -41,9 +41,6 @@ def test_full_cluster_deletes_scattered_rows(data_type):
         assert np.array_equal(read_values(client), values[values >= 0])
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="LM7: the headroom has no room for an extent"
-)
 @pytest.mark.parametrize(("budget_bytes", "divisor"), [(256 * MIB, 8), (64 * MIB, 10)])
 def test_memory_returns_after_delete_on_full_cluster(budget_bytes, divisor):
     with start_full_cluster(budget_bytes, 0.965, np.int64) as (client, values):
@@ -55,8 +52,6 @@ def test_memory_returns_after_delete_on_full_cluster(budget_bytes, divisor):
         assert np.array_equal(read_values(client), values[~is_deleted])
 
 
-# Not strict: on busy cores, a gap between two reads lets compaction start.
-@pytest.mark.xfail(raises=AssertionError, reason="LM8: any pin denies compaction the headroom")
 def test_memory_returns_on_full_cluster_beside_short_reads():
     with start_full_cluster(256 * MIB, 0.965, np.int64) as (client, values):
         initial_bytes, readers = get_used_bytes(client), [client.read("samples", limit=10)]

@@ -4,8 +4,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
+import shardwire
 from tests.arrays.helpers import build_table, read_table, wait_until_collected
 from tests.maintenance.test_compaction import load_version
+from tests.polling import wait_until
 
 TABLE = build_table(600_000)
 
@@ -49,6 +51,22 @@ def test_compaction_rewrites_only_the_extents_that_no_tag_has(cluster):
 
     client.delete_tag("events", "old")
     cluster.wait_until(lambda: all(each.is_clean for each in load_version(client, "events").shards))
+
+
+def test_compaction_continues_after_a_plan_of_tagged_extents():
+    """KA33: the extents with the most deleted rows fill the first plan."""
+    preload = ["tests.maintenance.small_plans"]
+    with shardwire.LocalPlatform({"lab": 1}, preload=preload) as platform:
+        client = platform.connect("lab")
+        client.write("events", TABLE)
+        client.create_tag("events", "old")
+        client.write("events", build_table(len(TABLE), len(TABLE)), mode="append")
+        [shard] = load_version(client, "events").shards
+
+        client.delete("events", where=f"id % 2 = 0 OR (id < {len(TABLE)} AND id % 8 <> 1)")
+
+        wait_until(lambda: client.describe("events").stored_bytes < 0.95 * shard.stored_bytes)
+        assert read_table(client, "events", version="old") == TABLE
 
 
 @pytest.fixture

@@ -6,12 +6,14 @@ The holders of an array audit it, because only they read its record.
 import asyncio
 import logging
 import random
+import time
 from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
 from itertools import islice
 
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from shardwire.arrays import records
 from shardwire.arrays.commit_queue import get_commit_queue
@@ -50,6 +52,9 @@ _MAX_AUDITED_ARRAY_COUNT = 1000
 _MAX_PINNED_SHARE = 1 / 64
 # Appends have only just filled this many shards at the end, so that limit does not apply to them.
 _RECENT_SHARD_COUNT = 2
+# Rounds that lack memory repeat for this long, which covers the collection of what the last one
+# has replaced, and short reads. Audits continue them.
+_MEMORY_WAIT_SECONDS = 20.0
 
 
 def start_compaction(context: ControlContext) -> None:
@@ -154,6 +159,9 @@ class _ArrayCompactor:
         self._empty_plans: dict[Shard, PlanRequest] = {}
         # The stored bytes that were rewritten since each pin was first seen.
         self._pinned_bytes: dict[str, int] = {}
+        # While rounds lack memory: the pins whose end they await, and until when they repeat.
+        self._awaited_pin_ids: frozenset[str] = frozenset()
+        self._retry_deadline = 0.0
 
     async def run_round(self) -> bool:
         """Return whether another round may make progress."""
@@ -171,9 +179,10 @@ class _ArrayCompactor:
         stored_bytes = sum(shard.stored_bytes for shard in version.shards)
         limit = max(_MAX_PINNED_SHARE * stored_bytes, MAX_EXTENT_BYTES) if pin_ids else stored_bytes
         recent_shards = version.shards[-_RECENT_SHARD_COUNT:]
-        runs = await self._plan_runs(requests)
         if len(pins) > len(pin_ids):
-            runs = await self._omit_tagged_runs(runs, recent_shards)
+            runs = await self._plan_untagged_runs(requests, recent_shards)
+        else:
+            runs = await self._plan_runs(requests)
         runs = _limit_runs(runs, recent_shards, limit - max(self._pinned_bytes.values(), default=0))
         if not runs:
             return False
@@ -181,15 +190,23 @@ class _ArrayCompactor:
             e.deleted_count or e.has_gaps for each in runs.values() for run in each for e in run
         )
         compaction = CompactionRound(context, version, runs)
-        await compaction.compact_runs(frees_memory and not pin_ids, is_sequential=lacked_memory)
+        # A long pin would keep the headroom occupied, so the previous ones must have ended.
+        awaited_ids = self._awaited_pin_ids if lacked_memory else frozenset()
+        has_short_pins = bool(awaited_ids) and awaited_ids.isdisjoint(pin_ids)
+        uses_headroom = frees_memory and (has_short_pins or not pin_ids)
+        await compaction.compact_runs(uses_headroom, bool(pin_ids), is_sequential=lacked_memory)
         self.lacks_memory = compaction.lacks_memory
+        self._awaited_pin_ids = awaited_ids.intersection(pin_ids) or frozenset(pin_ids)
+        if compaction.rewrites or not lacked_memory:
+            self._retry_deadline = time.monotonic() + _MEMORY_WAIT_SECONDS
         self.has_backlog = 0 < len(compaction.rewrites) < sum(map(len, runs.values()))
         rewritten_bytes = sum(each.extent.stored_bytes for each in compaction.rewrites.values())
         for pin_id in pin_ids:
             self._pinned_bytes[pin_id] += rewritten_bytes
         if compaction.rewrites and (frees_memory or self.lacks_memory):
             await context.catalog.commit(records.ANNOUNCE_GARBAGE)
-        return bool(compaction.rewrites) or (self.lacks_memory and not lacked_memory)
+        may_gain_memory = self.lacks_memory and time.monotonic() < self._retry_deadline
+        return bool(compaction.rewrites) or may_gain_memory
 
     def _list_plan_requests(self, version: Version) -> list[PlanRequest]:
         target_bytes = _choose_target_bytes(self._context, version)
@@ -224,8 +241,23 @@ class _ArrayCompactor:
         for request, plan in zip(requests, plans, strict=True):
             if plan and plan.runs:
                 runs[request.shard] = plan.runs
-            elif plan:
+            elif plan and not request.skipped_count:
                 self._empty_plans[request.shard] = request
+        return runs
+
+    async def _plan_untagged_runs(
+        self, requests: list[PlanRequest], recent_shards: Collection[Shard]
+    ) -> dict[Shard, list[Run]]:
+        """A plan is bounded, so a shard needs a further one if tags retain all its runs."""
+        runs: dict[Shard, list[Run]] = {}
+        while planned := await self._plan_runs(requests):
+            runs |= await self._omit_tagged_runs(planned, recent_shards)
+            requests = [
+                replace(each, skipped_count=each.skipped_count + sum(map(len, planned[each.shard])))
+                for each in requests
+                if each.shard in planned and not runs[each.shard]
+            ]
+            requests = [each for each in requests if each.skipped_count < each.shard.extent_count]
         return runs
 
     async def _omit_tagged_runs(

@@ -71,9 +71,7 @@ class CompactionRound:
         self._incarnations: set[tuple[int, str]] = set()
         self._member_revision = context.membership.revision
 
-    async def compact_runs(
-        self, uses_headroom: bool, is_sequential: bool, has_pins: bool = False
-    ) -> None:
+    async def compact_runs(self, uses_headroom: bool, has_pins: bool, is_sequential: bool) -> None:
         """Concurrent jobs on full nodes can each take the memory for the other's second copy."""
         context, catalog = self._context, self._context.catalog
         intent = await intents.create_intent(catalog, self._version.array)
