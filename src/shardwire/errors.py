@@ -1,8 +1,36 @@
-"""The public error hierarchy. Errors cross the network by class name."""
+"""The public error hierarchy. Errors cross the network by class name and reason."""
+
+from enum import StrEnum
+
+
+class ErrorReason(StrEnum):
+    """Selects a recovery path where the class does not. An error that wraps another has its own."""
+
+    # The node has ended a command because other nodes reach more of its peers.
+    LOST_LINKS = "lost_links"
+    # The node has cancelled the request at the caller's timeout.
+    REQUEST_TIMEOUT = "request_timeout"
+    # The node reaches the catalog, but waits for other nodes.
+    UNCONFIRMED_CATALOG = "unconfirmed_catalog"
+    # These two concern one node, which may have missed an upgrade or a reload.
+    PROTOCOL_VERSION = "protocol_version"
+    UNTRUSTED_ISSUER = "untrusted_issuer"
+    ABORTED_INTENT = "aborted_intent"
+    # The inline rows of a keyed change have an earlier schema of the array.
+    STALE_SCHEMA = "stale_schema"
+    # The creation or deletion of a backup has failed after its first effect.
+    PARTIAL_EFFECT = "partial_effect"
+    # The source is working, and asks for another PinRequest.
+    COMPILING_FILTER = "compiling_filter"
 
 
 class ShardwireError(Exception):
     """Base class of every error that Shardwire raises."""
+
+    def __init__(self, *args: object, reason: str | None = None) -> None:
+        super().__init__(*args)
+        # An ErrorReason, for Shardwire's own use.
+        self.reason = reason
 
 
 class ArrayNotFoundError(ShardwireError):

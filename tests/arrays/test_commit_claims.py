@@ -15,9 +15,8 @@ from shardwire.arrays.messages import MutationRequest
 from shardwire.catalog import Catalog
 from shardwire.catalog.sqlite import SqliteBackend
 from shardwire.cluster.members import Member
-from shardwire.errors import NodeUnreachableError
+from shardwire.errors import ErrorReason, NodeUnreachableError
 from shardwire.model.metadata import NodeAddress
-from shardwire.rpc.protocol import LOST_LINKS_TEXT, TIMEOUT_TEXT
 
 
 @pytest.mark.parametrize("outcome", ["commit", "late_commit", "crash", "expiry"])
@@ -52,15 +51,20 @@ def test_claim_blocks_other_node_until_it_ends(tmp_path, monkeypatch, outcome):
     asyncio.run(run_commits())
 
 
-@pytest.mark.parametrize(("message", "call_count"), [(LOST_LINKS_TEXT, 1), (TIMEOUT_TEXT, 2)])
-def test_router_skips_commit_node_only_if_it_has_lost_links(message, call_count):
+@pytest.mark.parametrize(
+    ("reason", "call_count"),
+    [(ErrorReason.LOST_LINKS, 1), (ErrorReason.REQUEST_TIMEOUT, 2), (None, 2)],
+)
+def test_router_skips_commit_node_only_if_it_has_lost_links(reason, call_count):
     context = Mock()
     context.membership.list_members.return_value = [
         Member(NodeAddress("lab", node, "host", node, node), "host", release=shardwire.__version__)
         for node in range(2)
     ]
     context.config.node = 1 - choose_commit_node(context, "events").node
-    context.rpc.call_control = AsyncMock(side_effect=NodeUnreachableError(message))
+    # Without a reason, the node only relays the message of another.
+    error = NodeUnreachableError("node 0 cannot reach live nodes [1]", reason=reason)
+    context.rpc.call_control = AsyncMock(side_effect=error)
     router, request = CommitRouter(context), MutationRequest("events", "intent")
 
     for _ in range(2):

@@ -10,6 +10,7 @@ from shardwire.arrays.commit_routing import choose_commit_node
 from shardwire.cluster.members import Member
 from shardwire.errors import NodeUnreachableError, PermissionDeniedError, VersionMismatchError
 from shardwire.rpc.endpoint import Empty
+from shardwire.rpc.protocol import ErrorMessage
 from shardwire.transfer import source_client
 from shardwire.transfer.messages import LIST_QUEUE
 
@@ -29,7 +30,7 @@ def test_node_of_another_release_is_no_commit_node():
 def test_source_call_fails_only_if_every_seed_has_another_protocol(monkeypatch):
     async def call_source(context, address, *arguments):
         if address.node not in upgraded_nodes:
-            raise VersionMismatchError("protocol version 2 is not supported")
+            raise ErrorMessage("VersionMismatchError", "received protocol version 2").to_exception()
         return address.node, False
 
     context, upgraded_nodes = Mock(), {2}

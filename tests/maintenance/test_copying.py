@@ -20,7 +20,7 @@ def fetch_objects(error, object_count):
 
 def test_a_corrupt_copy_is_repeated_without_compression():
     failures, (first, second) = fetch_objects(CorruptDataError("wrong checksum"), 1)
-    assert failures == {"0": "wrong checksum"}
+    assert failures == {"0": "node 1: wrong checksum"}
     assert first.options.compression.effort > second.options.compression.effort == 0
 
 

@@ -9,6 +9,7 @@ from shardwire.errors import (
     ArrayExistsError,
     CatalogUnavailableError,
     DataUnavailableError,
+    ErrorReason,
     NodeUnreachableError,
     OutcomeUnknownError,
     OverloadedError,
@@ -19,7 +20,7 @@ from shardwire.rpc.control_client import ControlClient
 from shardwire.rpc.control_connection import ControlConnection
 from shardwire.rpc.control_server import Prediction, current_call
 from shardwire.rpc.endpoint import Access, Caller
-from shardwire.rpc.protocol import HEARTBEAT_HEADER, TIMEOUT_TEXT, UNCONFIRMED_CATALOG_TEXT
+from shardwire.rpc.protocol import HEARTBEAT_HEADER
 from tests.rpc.servers import ECHO, TIMEOUT, Servers, Text, declare_endpoint
 
 CUSTOM = declare_endpoint("custom")
@@ -118,14 +119,14 @@ def test_definite_failure_is_reported_as_such(servers, control_client, error, co
 
 
 def test_timeout_of_the_last_attempt_does_not_hide_an_unconfirmed_catalog(servers, control_client):
-    errors = [CatalogUnavailableError(f"node 0 cannot {UNCONFIRMED_CATALOG_TEXT}")]
+    errors = [CatalogUnavailableError("unconfirmed", reason=ErrorReason.UNCONFIRMED_CATALOG)]
 
     async def raise_next_error(request, caller):
-        raise errors.pop() if errors else OverloadedError(TIMEOUT_TEXT)
+        raise errors.pop() if errors else OverloadedError("", reason=ErrorReason.REQUEST_TIMEOUT)
 
     servers.control.register(CUSTOM, raise_next_error)
     control_client.call(ECHO, Text())
-    with pytest.raises(CatalogUnavailableError, match=UNCONFIRMED_CATALOG_TEXT):
+    with pytest.raises(CatalogUnavailableError, match="unconfirmed"):
         control_client.call(CUSTOM, Text(), timeout=3)
 
 

@@ -6,9 +6,13 @@ import numpy as np
 import pytest
 
 import shardwire
-from shardwire.errors import InvalidRequestError, NodeUnreachableError, TransferFailedError
+from shardwire.errors import (
+    ErrorReason,
+    InvalidRequestError,
+    NodeUnreachableError,
+    TransferFailedError,
+)
 from shardwire.model.metadata import NodeAddress
-from shardwire.rpc.protocol import LOST_LINKS_TEXT
 from shardwire.rpc.suspects import Suspects
 from shardwire.scan.key_messages import KeyRoute
 from shardwire.scan.key_upload import send_keys
@@ -54,7 +58,7 @@ def test_holder_without_links_is_a_suspect_for_the_next_holder():
     def call_holder(address, endpoint, request, **options):
         requests[address.node] = request
         if address.node == 0:
-            raise NodeUnreachableError(f"node 0 {LOST_LINKS_TEXT} [1, 2]")
+            raise NodeUnreachableError("node 0 is cut off", reason=ErrorReason.LOST_LINKS)
 
     client = SimpleNamespace(suspects=Suspects(), call=call_holder)
     send_keys(client, KeyRoute(b"", ADDRESSES), np.empty(0, np.uint8))

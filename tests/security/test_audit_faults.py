@@ -28,10 +28,11 @@ def test_report_includes_a_node_whose_worker_has_stopped():
 
 @pytest.mark.requires_root
 @requires_etcd
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="HY6: the node is not reported")
+@pytest.mark.idle_cores
 def test_report_is_fast_beside_a_node_that_is_cut_from_the_serving_node():
     with start_shaped_platform({"lab": 4}) as platform:
         client = platform.connect("lab", addresses=platform.get_addresses("lab")[:1])
         platform.network.cut(*([platform.get_node("lab", index).host.index] for index in (0, 2)))
 
         assert measure_seconds(client.read_audit_log) <= MAX_LATENCY_SECONDS
+        assert client.read_audit_log().unreachable_nodes == (2,)

@@ -60,6 +60,7 @@ NODE_ONLY = [
     "cluster.require_links",
     "cluster.refresh_node",
     "cluster.register_member",
+    "cluster.report_catalog_loss",
     "cluster.restore_catalog",
     "cluster.save_checkpoint",
     "cluster.store_commit",

@@ -15,7 +15,7 @@ from shardwire.arrays.messages import (
     StagedShard,
     WriteTicket,
 )
-from shardwire.arrays.placement import choose_holders
+from shardwire.arrays.placement import choose_holders, is_writable
 from shardwire.cluster.calls import call_any_holder, get_peer_caller
 from shardwire.cluster.holder_fence import list_drained_holders, loses_domains
 from shardwire.cluster.placement import lacks_manifest_copies
@@ -237,7 +237,7 @@ async def _extend_shard(
             shard.manifest_holders, {*holders, *shard.extent_holders}, ticket.replicas
         )
         or any(peers.is_suspect(node) for node in nodes)
-        or any(member.is_draining and member.node in nodes for member in members)
+        or any(member.node in nodes and not is_writable(member) for member in members)
     ):
         return None
     request = messages.ExtendShardRequest(
@@ -287,9 +287,5 @@ async def _merge_shards(
         return await peers.call_node(node, messages.MERGE_SHARDS, request)
 
     live_nodes = list(filter(context.membership.is_alive, nodes)) or nodes
-    try:
-        return await call_any_holder(live_nodes, call_holder, peers.is_suspect)
-    except DataUnavailableError as error:
-        raise DataUnavailableError(
-            f"cannot store a shard of array {ticket.array!r}: {error}"
-        ) from None
+    subject = f"cannot store a shard of array {ticket.array!r}"
+    return await call_any_holder(live_nodes, call_holder, peers.is_suspect, subject=subject)

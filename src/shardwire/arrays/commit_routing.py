@@ -20,12 +20,12 @@ from shardwire.context import ControlContext
 from shardwire.errors import (
     RETRYABLE_ERRORS,
     CatalogUnavailableError,
+    ErrorReason,
     NodeUnreachableError,
     OutcomeUnknownError,
 )
 from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.endpoint import Endpoint
-from shardwire.rpc.protocol import LOST_LINKS_TEXT
 from shardwire.rpc.suspects import Suspects
 from shardwire.system.checksum import compute_checksum
 
@@ -39,7 +39,7 @@ def _rank_nodes(context: ControlContext, array: str, view_revision: int) -> list
     # A 0.3.0 node registers again and again, although the others report it as failed.
     members = [m for m in context.membership.list_members() if m.release == OWN_RELEASE.shardwire]
     return sorted(
-        (member.address for member in members if member.is_alive),
+        (member.address for member in members if member.is_healthy),
         key=lambda address: -compute_checksum(f"{array}/{address.node}".encode()),
     )
 
@@ -80,7 +80,7 @@ class CommitRouter:
                         self._refusing_nodes.add(address)
                     except NodeUnreachableError as error:
                         silent_node = address.node
-                        if LOST_LINKS_TEXT in str(error):
+                        if error.reason == ErrorReason.LOST_LINKS:
                             self._refusing_nodes.add(address)
                 if self._is_avoided(address):
                     request = replace(request, suspects=request.suspects | {key})

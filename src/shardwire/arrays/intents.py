@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from shardwire.arrays.messages import ABORTED_TEXT, LEASE_TTL_SECONDS, MutationRequest, Receipt
+from shardwire.arrays.messages import LEASE_TTL_SECONDS, MutationRequest, Receipt
 from shardwire.arrays.records import (
     ANNOUNCE_GARBAGE,
     ANY_ARRAY,
@@ -25,7 +25,12 @@ from shardwire.arrays.records import (
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
 from shardwire.cluster.call_fence import RECEIPT_PREFIX
-from shardwire.errors import CatalogUnavailableError, DataUnavailableError, OutcomeUnknownError
+from shardwire.errors import (
+    CatalogUnavailableError,
+    DataUnavailableError,
+    ErrorReason,
+    OutcomeUnknownError,
+)
 from shardwire.model.metadata import generate_id
 from shardwire.rpc.protocol import ErrorMessage
 
@@ -112,7 +117,9 @@ async def abort_intent(
     """Abort the intent and store `cause` if it is open. Return its receipt if it has committed."""
     changes = ANNOUNCE_GARBAGE
     if cause is not None:
-        record = encode_record(ErrorMessage(cause.error, cause.message[:_MAX_CAUSE_LENGTH]))
+        record = encode_record(
+            ErrorMessage(cause.error, cause.message[:_MAX_CAUSE_LENGTH], cause.reason)
+        )
         changes = changes | Transaction(puts={_get_cause_key(intent): record})
     while True:
         states = await load_intents(catalog, intent.array, [intent.intent_id])
@@ -129,7 +136,10 @@ async def load_abort_cause(catalog: Catalog, intent: MutationRequest) -> ErrorMe
 
 
 def build_aborted_error(array: str) -> DataUnavailableError:
-    return DataUnavailableError(f"the change to array {array!r} {ABORTED_TEXT}")
+    return DataUnavailableError(
+        f"the change to array {array!r} was aborted, or expired because it was not renewed",
+        reason=ErrorReason.ABORTED_INTENT,
+    )
 
 
 class ReceiptExpiry:

@@ -26,7 +26,6 @@ RowRange = tuple[int, int]
 LEASE_TTL_SECONDS = 20.0
 LEASE_RENEWAL_SECONDS = 4.0
 RECEIPT_TTL_SECONDS = 300.0
-ABORTED_TEXT = "was aborted, or expired because it was not renewed"
 MAX_STAGED_SHARD_COUNT = 8192
 # An append up to this size is one control request. A full commit group of them fits in one extent.
 MAX_INLINE_ROWS = 2048

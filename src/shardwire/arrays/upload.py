@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from shardwire.arrays.messages import PUT_EXTENT, PutExtentRequest, StagedExtent
 from shardwire.arrays.placement import choose_holders
+from shardwire.cluster.holder_errors import choose_error_type, combine_holder_errors
 from shardwire.cluster.members import Member
 from shardwire.cluster.placement import MemoryLoads, subdivide_domains
 from shardwire.concurrency.adaptive_timeout import AdaptiveTimeout
@@ -132,7 +133,7 @@ class Uploader:
             avoided.clear()
             with suppress(DataUnavailableError):
                 self._refresh_members()
-        raise DataUnavailableError(
+        raise choose_error_type(errors.values())(
             f"rows were stored in only {len(copies)} of replicas={self._replicas} failure domains: "
             + ("; ".join(map(str, errors.values())) or "the other nodes are silent or draining")
         )
@@ -158,8 +159,8 @@ class Uploader:
                     return self.call_node(node, endpoint, build_request(), 2 * timeout, payload)
                 except DataUnavailableError as error:
                     if node in nodes:
-                        errors[node] = str(error)
-        raise DataUnavailableError(f"no node completed the write: {'; '.join(errors.values())}")
+                        errors[node] = error
+        raise combine_holder_errors(errors, "no node completed the write")
 
     def call_node(
         self,
@@ -187,13 +188,13 @@ class Uploader:
 
     def _is_suspect(self, node: int) -> bool:
         member = self._members.get(node)
-        return member is None or not member.is_alive or member.address in self._client.suspects
+        return member is None or not member.is_healthy or member.address in self._client.suspects
 
     def _list_members(self, avoided: set[int]) -> list[Member]:
         """Return the members, with exactly those in `avoided` marked as dead."""
         return [
-            replace(member, is_alive=not member.is_alive)
-            if member.is_alive == (node in avoided)
+            replace(member, is_alive=node not in avoided, lacks_catalog=False)
+            if member.is_healthy == (node in avoided)
             else member
             for node, member in self._members.items()
         ]

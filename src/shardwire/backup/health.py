@@ -172,7 +172,7 @@ async def report_errors(
         if backup.error is None:
             return [backup]
         # A listing holds no lock. A deletion removes all records of a backup before any file.
-        current = await load_inventory(context, backup.name)
+        current = await load_inventory(context, backup.name, skips_silent_nodes=True)
         remaining = [each for each in current.locations if each.backup.version == backup.version]
         if {each.backup_id for each in group} <= {each.backup_id for each in remaining}:
             return [backup]

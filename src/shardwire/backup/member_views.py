@@ -53,4 +53,4 @@ async def refresh_member_views(context: ControlContext) -> None:
             await context.rpc.call_control(address, REFRESH_NODE, request, timeout=_TIMEOUT_SECONDS)
 
     members = context.membership.list_members()
-    await asyncio.gather(*(refresh_view(member.address) for member in members if member.is_alive))
+    await asyncio.gather(*(refresh_view(m.address) for m in members if m.is_healthy))

@@ -10,12 +10,18 @@ from typing import TypeVar
 
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.arrays.records import get_intent_key
-from shardwire.backup.messages import UNKNOWN_OUTCOME_TEXT, Backup, OperationRequest
+from shardwire.backup.messages import Backup, OperationRequest
 from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.cluster.call_fence import CALL_PREFIX, ExpiredCallError, load_call_record
 from shardwire.cluster.jobs import JobTable
 from shardwire.context import ControlContext
-from shardwire.errors import RETRYABLE_ERRORS, ConflictError, DataUnavailableError, ShardwireError
+from shardwire.errors import (
+    RETRYABLE_ERRORS,
+    ConflictError,
+    DataUnavailableError,
+    ErrorReason,
+    ShardwireError,
+)
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority
 from shardwire.maintenance.messages import JOB_POLL_SECONDS, JOB_POLL_TIMEOUT_SECONDS
 from shardwire.security.principals import Authorization
@@ -101,11 +107,19 @@ async def load_deleted_backups(context: ControlContext, request: OperationReques
 async def _build_failure(
     context: ControlContext, request: OperationRequest, error: ShardwireError
 ) -> ShardwireError:
+    if (reason := await _load_failure_reason(context, request)) is None:
+        return error
+    # OutcomeUnknownError itself would make every caller retry.
+    return DataUnavailableError(f"the operation may have taken effect: {error}", reason=reason)
+
+
+async def _load_failure_reason(
+    context: ControlContext, request: OperationRequest
+) -> ErrorReason | None:
     with suppress(ShardwireError):
         if await context.catalog.get(_get_call_key(request) + _MARKER_SUFFIX) is None:
-            return error
-    # OutcomeUnknownError itself would make every caller retry.
-    return DataUnavailableError(f"{UNKNOWN_OUTCOME_TEXT}: {error}")
+            return None
+    return ErrorReason.PARTIAL_EFFECT
 
 
 async def run_once(
@@ -119,7 +133,7 @@ async def run_once(
     if entry is not None:
         backups, cause = decode_record(entry.value, tuple[list[Backup], str | None])
         if cause is not None:
-            raise DataUnavailableError(cause)
+            raise DataUnavailableError(cause, reason=await _load_failure_reason(context, request))
         return backups
     try:
         backups = await retry_step(operate, request.timeout_seconds)

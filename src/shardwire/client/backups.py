@@ -18,6 +18,7 @@ from shardwire.errors import (
     AccessLostError,
     ArrayNotFoundError,
     DataUnavailableError,
+    ErrorReason,
     InvalidRequestError,
     OutcomeUnknownError,
     PermissionDeniedError,
@@ -129,7 +130,7 @@ class BackupCommands:
             try:
                 backups = self._session.control.call(endpoint, request, is_mutation=True).result
             except (DataUnavailableError, OutcomeUnknownError) as error:
-                if messages.UNKNOWN_OUTCOME_TEXT in str(error):
+                if getattr(error.__cause__ or error, "reason", None) == ErrorReason.PARTIAL_EFFECT:
                     raise OutcomeUnknownError(str(error)) from error
                 # The job reports its own failure with this class, whatever earlier polls did.
                 if type(cause := error.__cause__) is DataUnavailableError:

@@ -13,7 +13,7 @@ from shardwire.client.sources import Source, align_types
 from shardwire.client.splitting import measure_batches
 from shardwire.client.stored_values import complete_categories
 from shardwire.client.writing import OpenWrite, encode_inline_rows
-from shardwire.errors import InsufficientMemoryError, InvalidRequestError
+from shardwire.errors import ErrorReason, InsufficientMemoryError, InvalidRequestError
 from shardwire.limits import MAX_KEY_BYTES, MAX_KEY_COUNT, check_limit, validate_name
 from shardwire.model.schema import deserialize_schema, serialize_schema
 from shardwire.query import messages
@@ -58,7 +58,7 @@ def commit_rows(
         except InsufficientMemoryError:
             pass  # A staged change waits for memory to be freed.
         except InvalidRequestError as error:
-            if messages.STALE_SCHEMA_TEXT not in str(error):
+            if error.reason != ErrorReason.STALE_SCHEMA:
                 raise
     plan = session.control.call(messages.OPEN_ROWS, request)
     session.changes.set_row_schema(schema_key, plan.schema)

@@ -20,6 +20,7 @@ from shardwire.client.dictionaries import DictionaryRestorer, hide_dictionaries
 from shardwire.client.parallel import MAX_PENDING_BYTES, Item, Result, map_parallel
 from shardwire.client.pinning import ReadPin, create_read_pin
 from shardwire.client.session import Session
+from shardwire.cluster.holder_errors import choose_error_type
 from shardwire.errors import (
     ArrayNotFoundError,
     CorruptDataError,
@@ -323,7 +324,7 @@ class _Scan:
 
     def _build_shard_error(self, shard_index: int, cause: Exception) -> DataUnavailableError:
         start, stop = _list_start_rows(self._plan)[shard_index : shard_index + 2]
-        return DataUnavailableError(
+        return choose_error_type([cause])(
             f"cannot read the shard with rows [{start}, {stop}) "
             f"of array {self._request.array!r}: {cause}"
         )

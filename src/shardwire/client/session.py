@@ -14,7 +14,7 @@ from shardwire.client.change_cache import ChangeCache
 from shardwire.client.lease import ClientLease
 from shardwire.client.receipt_timer import ReceiptTimer
 from shardwire.cluster.members import Member
-from shardwire.errors import DataUnavailableError, OutcomeUnknownError, ShardwireError
+from shardwire.errors import DataUnavailableError, ErrorReason, OutcomeUnknownError, ShardwireError
 from shardwire.limits import validate_name
 from shardwire.model.column_spec import ColumnSpecs
 from shardwire.model.metadata import NodeAddress, generate_id
@@ -129,9 +129,7 @@ class Session:
                 receipt = self.commit_intent(endpoint, build_request(intent_id), start_time)
             except DataUnavailableError as error:
                 # A recovery, or a suspension of this process, can outlast the intent.
-                if type(error) is not DataUnavailableError or messages.ABORTED_TEXT not in str(
-                    error
-                ):
+                if error.reason != ErrorReason.ABORTED_INTENT:
                     raise
         if receipt is None:
             intent_id = self.open_intent(array, changes.has_recent_change())
@@ -190,6 +188,7 @@ class Session:
                 raise error from error.__cause__
             if receipt is None:
                 raise DataUnavailableError(
-                    f"array {request.array!r} was not changed: {error.__cause__ or error}"
+                    f"array {request.array!r} was not changed: {error.__cause__ or error}",
+                    reason=getattr(error.__cause__, "reason", None),
                 ) from error.__cause__
             return receipt

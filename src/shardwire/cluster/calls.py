@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 from msgspec import Struct
 
+from shardwire.cluster.holder_errors import combine_holder_errors
 from shardwire.cluster.members import MemberView
 from shardwire.cluster.messages import PING
 from shardwire.cluster.silence import PROBE_TIMEOUT_SECONDS, TICK_SECONDS, SilenceMonitor
@@ -78,6 +79,7 @@ async def call_any_holder(
     call_holder: Callable[[int], Coroutine[Any, Any, Result]],
     is_suspect: Callable[[int], bool],
     accept_result: Callable[[Result], Awaitable[None]] | None = None,
+    subject: str = "",
 ) -> Result:
     """Return the first result. The next holder is called once all earlier ones fail or are suspect.
 
@@ -85,11 +87,12 @@ async def call_any_holder(
         accept_result: Runs for one result at a time. DataUnavailableError rejects the result.
 
     Raises:
-        DataUnavailableError: Every holder failed. The message lists the causes.
+        DataUnavailableError: Every holder failed. The message has `subject` and the causes.
+        OverloadedError: At once, because a call to the next holder would spread the overload.
     """
     untried = sorted(holders, key=is_suspect)
     calls: dict[asyncio.Task[Result], int] = {}
-    causes: dict[str, None] = {}
+    errors: dict[int, Exception] = {}
     try:
         while untried or calls:
             if untried and all(map(is_suspect, calls.values())):
@@ -99,7 +102,7 @@ async def call_any_holder(
                 calls, timeout=TICK_SECONDS, return_when=asyncio.FIRST_COMPLETED
             )
             for call in finished:
-                del calls[call]
+                node = calls.pop(call)
                 try:
                     if accept_result is not None:
                         await accept_result(call.result())
@@ -107,8 +110,8 @@ async def call_any_holder(
                 except OverloadedError:
                     raise
                 except DataUnavailableError as error:
-                    causes[str(error)] = None
+                    errors[node] = error
     finally:
         for call in calls:
             discard_task(call)
-    raise DataUnavailableError("; ".join(causes) or "no holder is a member of the cluster")
+    raise combine_holder_errors(errors, subject)

@@ -20,7 +20,7 @@ from typing import Any, TypeVar
 from msgspec import Raw, Struct, msgpack
 
 from shardwire.cluster.calls import PeerCaller
-from shardwire.cluster.silence import TICK_SECONDS
+from shardwire.cluster.silence import TICK_SECONDS, SilenceMonitor
 from shardwire.cluster.tasks import discard_task, run_until_first
 from shardwire.errors import NodeUnreachableError, ShardwireError
 from shardwire.rpc.endpoint import Access, Endpoint, Request, Response
@@ -164,7 +164,7 @@ class FanOut:
 
 
 async def collect_answers(
-    peers: PeerCaller, calls: Mapping[int, Awaitable[Result]]
+    peers: SilenceMonitor, calls: Mapping[int, Awaitable[Result]]
 ) -> dict[int, Result]:
     """Return the results by node, without the silent nodes. A slow node is awaited."""
     tasks = {asyncio.ensure_future(call): node for node, call in calls.items()}

@@ -9,10 +9,9 @@ from shardwire.cluster.link_monitor import CHECK_INTERVAL_SECONDS
 from shardwire.cluster.messages import REQUIRE_LINKS, LinksRequest
 from shardwire.cluster.silence import PROBE_TIMEOUT_SECONDS
 from shardwire.context import WorkerContext
-from shardwire.errors import DataUnavailableError, NodeUnreachableError, ShardwireError
+from shardwire.errors import DataUnavailableError, ErrorReason, NodeUnreachableError, ShardwireError
 from shardwire.rpc.async_client import AsyncClient
 from shardwire.rpc.data_client import CallHandle
-from shardwire.rpc.protocol import LOST_LINKS_TEXT
 
 
 @contextmanager
@@ -24,7 +23,7 @@ def guard_calls(context: WorkerContext, copy_count: int) -> Iterator[CallHandle]
         yield handle
     except DataUnavailableError:
         if handle.is_aborted:
-            raise NodeUnreachableError(watcher.result()) from None
+            raise NodeUnreachableError(watcher.result(), reason=ErrorReason.LOST_LINKS) from None
         raise
     finally:
         watcher.cancel()
@@ -39,7 +38,7 @@ async def _watch_links(context: WorkerContext, request: LinksRequest, handle: Ca
                 context.config.address, REQUIRE_LINKS, request, timeout=PROBE_TIMEOUT_SECONDS
             )
         except ShardwireError as error:
-            if LOST_LINKS_TEXT in str(error):
+            if error.reason == ErrorReason.LOST_LINKS:
                 handle.abort()
                 return str(error)
 

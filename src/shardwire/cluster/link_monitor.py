@@ -33,12 +33,11 @@ from shardwire.cluster.silence import (
 )
 from shardwire.concurrency.futures import await_shielded
 from shardwire.context import ControlContext
-from shardwire.errors import DataUnavailableError, NodeUnreachableError, ShardwireError
+from shardwire.errors import DataUnavailableError, ErrorReason, NodeUnreachableError, ShardwireError
 from shardwire.model.metadata import Version
 from shardwire.rpc.async_client import is_host_reachable
 from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Empty
-from shardwire.rpc.protocol import LOST_LINKS_TEXT
 
 logger = logging.getLogger(__name__)
 
@@ -96,7 +95,7 @@ class LinkMonitor:
                 # A link that rejects packets fails a command before any check.
                 await self._check_links()
                 if self._lost_peers:
-                    raise NodeUnreachableError(f"{self._build_error()}: {error}") from None
+                    raise self._build_error(f": {error}") from None
             raise
 
     async def require_links(self, copy_count: int) -> Empty:
@@ -113,10 +112,10 @@ class LinkMonitor:
         nodes = self._lost_peers | {member.node for member in members if not member.is_alive}
         return self._context.config.node in nodes or len(nodes) >= get_copy_count()
 
-    def _build_error(self) -> NodeUnreachableError:
-        return NodeUnreachableError(
-            f"node {self._context.config.node} {LOST_LINKS_TEXT} {sorted(self._lost_peers)}"
-        )
+    def _build_error(self, suffix: str = "") -> NodeUnreachableError:
+        node, peers = self._context.config.node, sorted(self._lost_peers)
+        message = f"node {node} cannot reach live nodes {peers}{suffix}"
+        return NodeUnreachableError(message, reason=ErrorReason.LOST_LINKS)
 
     async def _monitor_links(self) -> None:
         while self._commands or self._lost_peers:

@@ -37,6 +37,12 @@ class Member(Struct, frozen=True, gc=False):
     answer_revision: int = 0
     # From the host's replacement until the backup files of its predecessor have new copies.
     lacks_backup_files: bool = False
+    # The node serves its blocks, but cannot use the catalog. See management/catalog_loss.py.
+    lacks_catalog: bool = False
+
+    @property
+    def is_healthy(self) -> bool:
+        return self.is_alive and not self.lacks_catalog
 
     @property
     def node(self) -> int:

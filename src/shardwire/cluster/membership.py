@@ -14,7 +14,7 @@ Registration keeps the fence of management/continuity.py:
 
 import asyncio
 import dataclasses
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -35,11 +35,11 @@ from shardwire.cluster.unlisted_members import save_unlisted_members
 from shardwire.config import NodeConfig
 from shardwire.errors import (
     CatalogUnavailableError,
+    ErrorReason,
     InvalidRequestError,
     OutcomeUnknownError,
 )
 from shardwire.rpc.async_client import AsyncClient
-from shardwire.rpc.protocol import UNCONFIRMED_CATALOG_TEXT
 
 __all__ = ["Member", "Membership"]
 
@@ -114,11 +114,11 @@ class Membership(MemberView):
     def build_unlisted_error(self) -> CatalogUnavailableError:
         message = (
             f"node {self._config.node} cannot change the catalog until a live node has registered "
-            f"it, in order to {UNCONFIRMED_CATALOG_TEXT}"
+            "it, in order to confirm that it is current"
         )
         if self.silent_sponsors:
             message += f", but {describe_silent_nodes(self.silent_sponsors)}"
-        return CatalogUnavailableError(message)
+        return CatalogUnavailableError(message, reason=ErrorReason.UNCONFIRMED_CATALOG)
 
     def get_leader(self) -> int | None:
         """Return the lowest live node, passing over the impaired ones if there is another."""
@@ -193,6 +193,7 @@ class Membership(MemberView):
     def _select_sponsors(self, members: list[Member], is_rejoin: bool) -> list[Member]:
         """A witness in this node's failure domain may be cut off together with it."""
         others = [each for each in members if each.is_alive and each.node != self._config.node]
+        others = [each for each in others if each.is_healthy] or others
         remote = [each for each in others if each.failure_domain != self._config.failure_domain]
         return sample_members(remote if remote and is_rejoin else others, _SPONSOR_COUNT)
 
@@ -223,6 +224,7 @@ class Membership(MemberView):
             failure_domain=config.failure_domain,
             is_alive=True,
             is_removed=False,
+            lacks_catalog=False,
             release=OWN_RELEASE.shardwire,
             host_id=catalog.host_id,
             host_revision=catalog.host_revision,
@@ -339,6 +341,16 @@ class Membership(MemberView):
             self._changed.clear()
         await self._view_writer.save_record(members)
 
+    def merge_records(self, records: Iterable[Member]) -> None:
+        """Update the view from a peer's. The next refresh reads these records again."""
+        members = dict(self._members)
+        for record in records:
+            if record.node not in members or record.revision > members[record.node].revision:
+                members[record.node] = record
+        if members != self._members:
+            self._members = dict(sorted(members.items()))
+            publish_view(self._view_descriptor, self._members)
+
     async def wait_for_change(self) -> None:
         await self._changed.wait()
 
@@ -362,6 +374,12 @@ class Membership(MemberView):
         key = f"{_IMPAIRED_PREFIX}{node}"
         change = Transaction(puts={key: b""}) if is_impaired else Transaction(deletes=[key])
         await self._catalog.commit(change | Transaction(puts={CHANGE_KEY: b""}))
+        await self.refresh()
+
+    async def set_catalog_loss(self, node: int, lacks_catalog: bool) -> None:
+        """This has no effect if the record has changed since the last refresh."""
+        member = replace(self._members[node], lacks_catalog=lacks_catalog)
+        await self._catalog.commit(_build_update(member))
         await self.refresh()
 
     async def record_restored_backup_files(self, member: Member) -> None:

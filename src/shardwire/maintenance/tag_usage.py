@@ -1,12 +1,13 @@
 """Finds the blocks that tags retain, for `list_tags` and for compaction.
 
-Only a holder knows which of its objects share blocks, so each node answers for its own copies.
+Only a holder knows which of its objects share blocks, so each node answers for its own copies. The
+first holder that answers also does so for the silent holders of an extent.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -15,10 +16,12 @@ from shardwire.arrays import records, tags
 from shardwire.arrays.access import authorize_array, build_not_found_error
 from shardwire.arrays.messages import ArrayRequest
 from shardwire.arrays.version_messages import LIST_TAGS, Tag, TagList
+from shardwire.cluster.calls import get_peer_caller
+from shardwire.cluster.fan_out import collect_answers
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext, WorkerContext
-from shardwire.errors import DataUnavailableError
-from shardwire.maintenance.jobs import Lease, register_job, run_job
+from shardwire.errors import DataUnavailableError, OverloadedError
+from shardwire.maintenance.jobs import Lease, get_fan_out, register_job, run_job
 from shardwire.maintenance.losses.control import count_lost_rows
 from shardwire.maintenance.messages import JobResponse
 from shardwire.manifest.holdings import load_holdings
@@ -33,6 +36,13 @@ class MeasureRequest(Struct, frozen=True):
     current: tuple[Shard, ...]
     # For each tagged version, the shards that the current version lacks.
     tagged: tuple[tuple[Shard, ...], ...]
+    silent_nodes: frozenset[int]
+
+
+class TagUsage(Struct, frozen=True, array_like=True):
+    retained_bytes: int = 0
+    # The full size of the extents of which the node is the first holder that answers.
+    covered_bytes: int = 0
 
 
 class SelectRequest(Struct, frozen=True):
@@ -40,7 +50,7 @@ class SelectRequest(Struct, frozen=True):
     extent_ids: tuple[str, ...]
 
 
-MEASURE_TAGS = Endpoint("tags.measure", MeasureRequest, JobResponse[list[int]], Access.NODE)
+MEASURE_TAGS = Endpoint("tags.measure", MeasureRequest, JobResponse[list[TagUsage]], Access.NODE)
 SELECT_TAGGED = Endpoint("tags.select", SelectRequest, JobResponse[list[str]], Access.NODE)
 
 
@@ -113,17 +123,35 @@ async def _measure_versions(
 ) -> dict[str, int]:
     differences = [set(version.shards).difference(current) for version in versions.values()]
     holders = {node for shards in differences for shard in shards for node in shard.extent_holders}
+    nodes = set(filter(context.membership.is_alive, holders))
 
-    async def ask_node(node: int) -> list[int]:
+    async def ask_node(node: int) -> list[TagUsage] | None:
         tagged = tuple(_select_shards(shards, node) for shards in differences)
-        with suppress(DataUnavailableError):
-            request = MeasureRequest(_select_shards(current, node), tagged)
-            return await run_job(context, [node], MEASURE_TAGS, request)
-        return [0] * len(tagged)
+        request = MeasureRequest(_select_shards(current, node), tagged, frozenset(holders - nodes))
+        try:
+            return await run_job(context, [node], MEASURE_TAGS, request, get_fan_out(context))
+        except OverloadedError:
+            raise
+        except DataUnavailableError:
+            return None
 
-    nodes = list(filter(context.membership.is_alive, holders))
-    sizes = await map_concurrently(ask_node, nodes, _MAX_CONCURRENT_CALLS)
-    return dict(zip(versions, map(sum, zip(*sizes, strict=True)), strict=False))
+    while True:
+        results = await collect_answers(get_peer_caller(context), {n: ask_node(n) for n in nodes})
+        answers = {node: result for node, result in results.items() if result is not None}
+        if len(answers) == len(nodes):
+            break
+        nodes = set(answers)
+
+    def add_usage(index: int, shards: Collection[Shard]) -> int:
+        usage = [answer[index] for answer in answers.values()]
+        # No node can tell which blocks of the other extents the current version shares.
+        other_bytes = sum(s.stored_bytes for s in shards) - sum(u.covered_bytes for u in usage)
+        copy_counts = (s.copy_count for s in shards if not nodes.issuperset(s.extent_holders))
+        return sum(each.retained_bytes for each in usage) + other_bytes * max(
+            copy_counts, default=0
+        )
+
+    return {key: add_usage(index, differences[index]) for index, key in enumerate(versions)}
 
 
 def _select_shards(shards: Iterable[Shard], node: int) -> tuple[Shard, ...]:
@@ -144,24 +172,32 @@ def _list_extent_ids(pages: Iterable[Page]) -> set[str]:
     return set[str]().union(*(page.ids.tolist() for page in pages))
 
 
-def _measure_local_blocks(context: WorkerContext, request: MeasureRequest, _: Lease) -> list[int]:
-    current_pages = _load_pages(context, request.current)
-    current_ids = _list_extent_ids(current_pages)
-    page_sizes = dict.fromkeys(current_pages, 0)
+def _measure_local_blocks(
+    context: WorkerContext, request: MeasureRequest, _: Lease
+) -> list[TagUsage]:
+    current_ids = _list_extent_ids(_load_pages(context, request.current))
+    silent_nodes = request.silent_nodes
 
-    def measure_page(page: Page) -> int:
-        sizes = {e.id: e.stored_bytes for e in page.list_extents() if e.id not in current_ids}
-        for extent_id, sharing in context.store.describe_sharing(sizes).items():
-            shared = (size for key, size in sharing.shared_bytes.items() if key in current_ids)
-            sizes[extent_id] = max(0, sizes[extent_id] - max(shared, default=0))
-        return sum(sizes.values())
+    @cache
+    def measure_page(page: Page) -> TagUsage:
+        extents, retained_bytes, covered_bytes = page.list_extents(), 0, 0
+        sharing = context.store.describe_sharing([e.id for e in extents if e.id not in current_ids])
+        for extent in extents:
+            answering = [node for node in extent.holders if node not in silent_nodes]
+            is_first = answering[:1] == [context.config.node]
+            covered_bytes += is_first * extent.stored_bytes
+            if extent.id not in current_ids:
+                shared = sharing[extent.id].shared_bytes if extent.id in sharing else {}
+                shared_bytes = max((shared[key] for key in shared if key in current_ids), default=0)
+                copy_count = 1 + is_first * (len(extent.holders) - len(answering))
+                retained_bytes += copy_count * max(0, extent.stored_bytes - shared_bytes)
+        return TagUsage(retained_bytes, covered_bytes)
 
-    totals = []
-    for shards in request.tagged:
-        pages = _load_pages(context, shards)
-        page_sizes |= {page: measure_page(page) for page in pages - page_sizes.keys()}
-        totals.append(sum(map(page_sizes.__getitem__, pages)))
-    return totals
+    def measure_shards(shards: Iterable[Shard]) -> TagUsage:
+        pages = list(map(measure_page, _load_pages(context, shards)))
+        return TagUsage(sum(p.retained_bytes for p in pages), sum(p.covered_bytes for p in pages))
+
+    return list(map(measure_shards, request.tagged))
 
 
 def _select_local_extents(context: WorkerContext, request: SelectRequest, _: Lease) -> list[str]:

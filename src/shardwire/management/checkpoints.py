@@ -116,7 +116,7 @@ async def request_checkpoint(context: ControlContext) -> None:
 
 def _rank_holders(members: Sequence[Member]) -> list[NodeAddress]:
     """Return the highest live node of each failure domain, and then the other live nodes."""
-    live_members = [member for member in members if member.is_alive]
+    live_members = [member for member in members if member.is_healthy]
     by_domain = {member.failure_domain: member for member in live_members}
     ranked = [*reversed(by_domain.values()), *reversed(live_members)]
     return list(dict.fromkeys(member.address for member in ranked))

@@ -9,6 +9,7 @@ import logging
 import time
 from collections.abc import Sequence
 from enum import Enum, auto
+from itertools import takewhile
 
 from shardwire.cluster.members import Member, select_successors
 from shardwire.cluster.membership import describe_silent_nodes
@@ -106,7 +107,9 @@ class FailureDetector:
             self._successors = select_successors(
                 membership.list_members(), self._address.node, _MAX_PROBE_WIDTH
             )
-        targets = self._successors[: self._probe_width]
+        # A node without the catalog cannot report its own successor.
+        marked_count = len(list(takewhile(lambda each: each.lacks_catalog, self._successors)))
+        targets = self._successors[: marked_count + self._probe_width]
         failures = await asyncio.gather(*map(self._probe_member, targets))
         # Adjacent nodes fail together when a rack does, so a failure widens the next round.
         self._probe_width = min(2 * self._probe_width, _MAX_PROBE_WIDTH) if any(failures) else 1

@@ -18,8 +18,14 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from shardwire.cluster.domains import map_domains, verify_holder_sets
+from shardwire.cluster.holder_errors import (
+    choose_error_type,
+    combine_holder_errors,
+    describe_errors,
+)
 from shardwire.cluster.members import Member
 from shardwire.cluster.placement import (
+    is_writable,
     lacks_manifest_copies,
     place_copies,
     subdivide_domains,
@@ -337,24 +343,25 @@ def call_manifest_holders(
     context: WorkerContext, shard: Shard, call_holder: Callable[[int, float], _Result]
 ) -> _Result:
     """Return the first result of call_holder(node, timeout). This node is tried first."""
-    errors: dict[int, str] = {}
+    errors: dict[int, Exception] = {}
     local_node = context.config.node
     try:
         return call_holder(local_node, 0.0)
     except DataUnavailableError as error:
         if local_node in shard.manifest_holders:
-            errors[local_node] = str(error)
+            errors[local_node] = error
     holders = [node for node in shard.manifest_holders if node != local_node]
     for timeout in _ATTEMPT_TIMEOUTS:
         for holder in sorted(holders, key=lambda node: not is_responsive(context, node)):
             try:
                 return call_holder(holder, timeout)
             except DataUnavailableError as error:
-                errors[holder] = str(error)
+                errors[holder] = error
         holders = [node for node in holders if context.directory.is_alive(node)]
-    raise DataUnavailableError(
+    raise combine_holder_errors(
+        errors,
         f"the {shard.row_count} rows in the shard of node {shard.node} are unavailable, because "
-        f"no holder returned their manifest ({_format_errors(errors)})"
+        "no holder returned their manifest",
     )
 
 
@@ -379,6 +386,7 @@ def _write_copies(
     ranked = sorted(
         members.values(),
         key=lambda m: (
+            m.lacks_catalog,
             m.node != local_node,
             m.node in avoided,
             m.is_draining,
@@ -412,16 +420,12 @@ def _write_copies(
             break
     else:
         is_full = any(isinstance(error, InsufficientMemoryError) for error in errors.values())
-        raise (InsufficientMemoryError if is_full else DataUnavailableError)(
+        raise (InsufficientMemoryError if is_full else choose_error_type(errors.values()))(
             f"stored a manifest in {len(holders)} of {required_count} failure domains "
-            f"({_format_errors(errors)})"
+            f"({describe_errors(errors)})"
         )
-    writable = [m for m in ranked if m.node not in avoided and not m.is_draining]
+    writable = [m for m in ranked if m.node not in avoided and is_writable(m)]
     while lacks_manifest_copies(holders, extent_holders, replicas):
         if not add_copy(writable, _ATTEMPT_TIMEOUTS[0], is_extra=True):
             break
     return tuple(sorted(holders, key=lambda node: node != owner))
-
-
-def _format_errors(errors: dict[int, str] | dict[int, Exception]) -> str:
-    return "; ".join(f"node {node}: {error}" for node, error in errors.items())

@@ -13,6 +13,7 @@ from pathlib import Path
 import uvloop
 
 from shardwire.catalog.factory import open_catalog
+from shardwire.cluster.calls import get_control_monitor
 from shardwire.cluster.directory import check_admission
 from shardwire.cluster.membership import Membership
 from shardwire.concurrency.thread_pool import ThreadPool
@@ -124,7 +125,9 @@ async def _create_context(
     resources.push_async_callback(catalog.close)
     rpc = AsyncClient(credentials)
     membership = Membership(config, catalog, supervisor.view_descriptor, rpc)
-    replicator = PrincipalReplicator(config, catalog, membership, rpc)
+    replicator = PrincipalReplicator(
+        config, catalog, membership, rpc, lambda: get_control_monitor(context)
+    )
 
     def check_secret() -> None:
         if context.server.refusal is not None:

@@ -13,7 +13,7 @@ from shardwire.arrays.mutations import build_node_ticket
 from shardwire.arrays.records import load_array
 from shardwire.arrays.write_service import add_categories, create_append_plan, verify_write_ticket
 from shardwire.context import ControlContext
-from shardwire.errors import InvalidRequestError
+from shardwire.errors import ErrorReason, InvalidRequestError
 from shardwire.expressions.subsets import resolve_key_columns
 from shardwire.limits import MAX_KEY_COLUMN_COUNT, check_limit
 from shardwire.model.metadata import Shard, Version
@@ -65,7 +65,10 @@ async def _stage_rows(
     current = require_version(request.array, state.version)
     schema = _select_row_schema(current, upload.schema, None if is_delete else request.on)
     if schema != upload.schema:
-        raise InvalidRequestError(f"array {request.array!r} {messages.STALE_SCHEMA_TEXT}")
+        raise InvalidRequestError(
+            f"array {request.array!r} no longer has the schema of the inline rows",
+            reason=ErrorReason.STALE_SCHEMA,
+        )
     ticket = build_node_ticket(context, current, request.intent_id)
     ticket = add_categories(replace(ticket, schema=schema, uses_headroom=is_delete), request.schema)
     owner = choose_append_owner(context, current)

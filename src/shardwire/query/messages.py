@@ -151,9 +151,6 @@ class OpenRowsRequest(Struct, frozen=True):
     if_version: VersionName | None = None
 
 
-STALE_SCHEMA_TEXT = "no longer has the schema of the inline rows"
-
-
 class InlineUpload(Struct, frozen=True):
     # The result of an earlier OpenRowsRequest. The request fails unless it would be the same now.
     schema: bytes

@@ -9,8 +9,6 @@ from itertools import accumulate
 from shardwire.cluster.calls import PeerCaller, call_any_holder
 from shardwire.cluster.fan_out import FanOut
 from shardwire.errors import (
-    DataUnavailableError,
-    OverloadedError,
     ShardwireError,
     StatementTimeoutError,
 )
@@ -90,16 +88,12 @@ class Scatter:
         # The shards of a lost owner have the same other holders, and must not all go to the first.
         others = sorted(shard.manifest_holders, key=lambda node: hash((node, start_row)))
         nodes = dict.fromkeys([*owners, *others])
-        try:
-            result = await call_any_holder(nodes, call_holder, self.peers.is_suspect, accept_result)
-        except OverloadedError:
-            raise
-        except DataUnavailableError as error:
-            raise DataUnavailableError(
-                f"cannot scan the shard with rows [{start_row}, {start_row + shard.row_count}) "
-                f"of array {assignment.array!r}: {error}"
-            ) from None
-        return result[1]
+        subject = (
+            f"cannot scan the shard with rows [{start_row}, {start_row + shard.row_count}) "
+            f"of array {assignment.array!r}"
+        )
+        is_suspect = self.peers.is_suspect
+        return (await call_any_holder(nodes, call_holder, is_suspect, accept_result, subject))[1]
 
     async def _cancel_scan(self, node: int) -> None:
         # Best effort: the node also stops when the call's connection closes.

@@ -15,6 +15,7 @@ from shardwire.errors import (
     RETRYABLE_ERRORS,
     CatalogUnavailableError,
     DataUnavailableError,
+    ErrorReason,
     InvalidRequestError,
     NodeUnreachableError,
     OutcomeUnknownError,
@@ -242,7 +243,7 @@ class ControlClient:
             except VersionMismatchError as error:
                 # One node may have missed an upgrade.
                 mismatched.add(address)
-                if "protocol version" not in str(error):
+                if error.reason != ErrorReason.PROTOCOL_VERSION:
                     raise
                 if mismatched.issuperset(self._addresses) or time.monotonic() >= call.deadline:
                     raise VersionMismatchError(
@@ -255,10 +256,10 @@ class ControlClient:
                     if untrusted.issuperset(self._addresses):
                         raise PermissionDeniedError(str(error)) from error
                 call.check_shedding(error)
-                if protocol.UNCONFIRMED_CATALOG_TEXT in str(error):
+                if error.reason == ErrorReason.UNCONFIRMED_CATALOG:
                     # The other nodes may still be starting, so this is no loss of quorum.
                     unconfirmed_error = error
-                elif error.__cause__ is None and protocol.TIMEOUT_TEXT not in str(error):
+                elif error.__cause__ is None and error.reason != ErrorReason.REQUEST_TIMEOUT:
                     unconfirmed_error = None
                 if unconfirmed_error is not None and time.monotonic() >= call.deadline:
                     raise unconfirmed_error from None
@@ -304,7 +305,7 @@ class ControlClient:
             raise
 
     def _record_refusal(self, address: NodeAddress, call: _Call, error: ShardwireError) -> None:
-        if protocol.LOST_LINKS_TEXT in str(error):
+        if error.reason == ErrorReason.LOST_LINKS:
             # The next node would otherwise wait for this one.
             self._suspects.add(address)
         if not call.was_refused:

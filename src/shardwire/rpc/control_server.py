@@ -349,7 +349,8 @@ async def _cancel_if_abandoned(
             raise
         # A commit that has begun continues, so this error must not promise that nothing happened.
         error_type = NodeUnreachableError if may_commit else OverloadedError
-        raise error_type(protocol.TIMEOUT_TEXT) from None
+        message = "the request timed out, or its caller disconnected"
+        raise error_type(message, reason=errors.ErrorReason.REQUEST_TIMEOUT) from None
     finally:
         connection.timeout = None
 

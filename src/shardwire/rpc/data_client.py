@@ -166,7 +166,7 @@ class DataClient:
         try:
             connection, frame = self._start_call(address, exchange_frames, timeout, handle)
         except OSError as error:
-            if isinstance(error, TimeoutError):
+            if isinstance(error, TimeoutError) or not handle.is_aborted:
                 self.suspects.add(address)
             raise build_error(error) from error
         except VersionMismatchError as error:

@@ -10,6 +10,7 @@ from msgspec import Struct
 from shardwire import errors
 from shardwire.config import ANY_NODE
 from shardwire.errors import (
+    ErrorReason,
     InvalidRequestError,
     NodeUnreachableError,
     PermissionDeniedError,
@@ -40,10 +41,6 @@ QUEUED_RESPONSE = b"HTTP/1.1 102 Queued\r\n\r\n"
 QUEUED_INTERVAL_SECONDS = 4.0
 # The seconds after which the caller no longer waits for the response.
 TIMEOUT_HEADER = "Shardwire-Timeout"
-# The error of a node that cancels a request at that timeout.
-TIMEOUT_TEXT = "the request timed out, or its caller disconnected"
-# The error of a node that ends a command because other nodes reach more of its peers.
-LOST_LINKS_TEXT = "cannot reach live nodes"
 # The seconds for which the call has already waited, in the client or at other nodes.
 AGE_HEADER = "Shardwire-Age"
 # Identifies the client process of a command that the process may give up.
@@ -65,9 +62,6 @@ SERVER_IDLE_TIMEOUT = RETAINED_IDLE_TIMEOUT_SECONDS + 30
 # Applies while a server receives a request or sends a response.
 SERVER_INACTIVITY_TIMEOUT_SECONDS = 20.0
 
-# In the CatalogUnavailableError of a node that reaches the catalog, but waits for other nodes.
-UNCONFIRMED_CATALOG_TEXT = "confirm that it is current"
-
 _MAX_ERROR_LENGTH = 8192
 _ERROR_TYPES = {
     name: value
@@ -76,12 +70,17 @@ _ERROR_TYPES = {
 }
 
 
-class ErrorMessage(Struct, frozen=True):
+class ErrorMessage(Struct, frozen=True, omit_defaults=True):
     error: str
     message: str
+    reason: str | None = None
 
     def to_exception(self) -> ShardwireError:
-        return _ERROR_TYPES.get(self.error, ShardwireError)(self.message)
+        error_type, reason = _ERROR_TYPES.get(self.error, ShardwireError), self.reason
+        # Only this error comes from releases that send no reason.
+        if error_type is VersionMismatchError and "protocol version" in self.message:
+            reason = ErrorReason.PROTOCOL_VERSION
+        return error_type(self.message, reason=reason)
 
 
 class TokenMessage(Struct, frozen=True):
@@ -107,13 +106,14 @@ def describe_error(endpoint_name: str, error: Exception) -> ErrorMessage:
         error = ShardwireError(f"internal error in {endpoint_name}: {error!r}")
     name = next(base.__name__ for base in type(error).__mro__ if base.__name__ in _ERROR_TYPES)
     message = str(error)[:_MAX_ERROR_LENGTH].encode(errors="replace").decode()
-    return ErrorMessage(name, message)
+    return ErrorMessage(name, message, error.reason)
 
 
 def check_version(version: str, supported_version: int = PROTOCOL_VERSION) -> None:
     if version != str(supported_version):
         raise VersionMismatchError(
-            f"received protocol version {version}, but only {supported_version} is supported"
+            f"received protocol version {version}, but only {supported_version} is supported",
+            reason=ErrorReason.PROTOCOL_VERSION,
         )
 
 

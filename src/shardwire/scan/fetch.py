@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Mapping
 
-from shardwire.errors import DataUnavailableError
 from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.data_client import DataClient
 from shardwire.scan.holders import try_holders
@@ -64,8 +63,5 @@ def list_pieces(
             record_progress(response.is_progressing)
 
     holders = [node for node in shard.shard.manifest_holders if node in addresses]
-    try:
-        return try_holders(holders, unreachable, list_on_holder)
-    except DataUnavailableError as error:
-        message = f"the shard of node {shard.shard.node} is unavailable: {error}"
-        raise DataUnavailableError(message) from None
+    subject = f"the shard of node {shard.shard.node} is unavailable"
+    return try_holders(holders, unreachable, list_on_holder, subject=subject)

@@ -5,6 +5,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from typing import TypeVar
 
+from shardwire.cluster.holder_errors import combine_holder_errors
 from shardwire.concurrency import fibers
 from shardwire.errors import DataUnavailableError, NodeUnreachableError, OverloadedError
 from shardwire.rpc.streams import StreamInterruptedError
@@ -21,14 +22,16 @@ def try_holders(
     suspects: set[int],
     call_holder: Callable[[int], Result],
     busy_timeout_seconds: float = 60.0,
+    subject: str = "",
 ) -> Result:
-    """Return the first result, or raise DataUnavailableError with each holder's error.
+    """Return the first result, or raise the `combine_holder_errors` of `subject`.
 
     Busy holders take turns, and OverloadedError ends that after `busy_timeout_seconds`. Nodes in
-    `suspects` are tried only once all others have failed, and silent nodes are added to it. A
-    holder whose stream was interrupted gets a few more turns.
+    `suspects` are tried only once all others have failed. A silent node is added to it, and a
+    result removes its node. A holder whose stream was interrupted gets a few more turns.
     """
-    causes, deadline = [], time.monotonic() + busy_timeout_seconds
+    errors: dict[int, Exception] = {}
+    deadline = time.monotonic() + busy_timeout_seconds
     interruption_counts = Counter[int]()
     ordered = sorted(holders, key=suspects.__contains__)
     last_resorts = deque(node for node in ordered if node in suspects)
@@ -39,7 +42,9 @@ def try_holders(
         if (delay := retry_time - time.monotonic()) > 0:
             fibers.sleep(delay)
         try:
-            return call_holder(node)
+            result = call_holder(node)
+            suspects.discard(node)
+            return result
         except SenderBusyError as error:
             if (now := time.monotonic()) > deadline:
                 raise OverloadedError(
@@ -52,7 +57,7 @@ def try_holders(
                 if interruption_counts[node] < _MAX_INTERRUPTION_COUNT:
                     turns.append((node, 0.0))
                     continue
-            causes.append(str(error))
+            errors[node] = error
             if isinstance(error, NodeUnreachableError):
                 suspects.add(node)
-    raise DataUnavailableError("; ".join(causes) or "none of its holders is available")
+    raise combine_holder_errors(errors, subject)

@@ -6,12 +6,12 @@ import time
 from shardwire.encoding.jit import Bytes
 from shardwire.errors import (
     DataUnavailableError,
+    ErrorReason,
     InsufficientMemoryError,
     NodeUnreachableError,
     ShardwireError,
 )
 from shardwire.rpc.data_client import CallHandle, DataClient
-from shardwire.rpc.protocol import LOST_LINKS_TEXT
 from shardwire.rpc.suspects import FIRST_TIMEOUT_SECONDS
 from shardwire.scan.key_messages import PUT_KEYS, KeyRoute, PutKeysRequest
 
@@ -52,7 +52,7 @@ def send_keys(
             )
             node_count -= 1
         except (DataUnavailableError, InsufficientMemoryError) as error:
-            if LOST_LINKS_TEXT in str(error):
+            if error.reason == ErrorReason.LOST_LINKS:
                 client.suspects.add(address)
             if isinstance(error, DataUnavailableError) and time.monotonic() > end_time:
                 raise

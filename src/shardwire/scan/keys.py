@@ -122,7 +122,8 @@ def rank_key_holders(view: MemberView, digest: str) -> list[Member]:
     members = view.list_members()
     members.sort(key=lambda each: hashlib.sha256(f"{digest}{each.node}".encode()).digest())
     first_nodes = set(place_copies(filter(is_writable, members), len(members)))
-    return sorted(members, key=lambda m: (m.node not in first_nodes, not m.is_alive, m.is_draining))
+    members.sort(key=lambda m: (m.node not in first_nodes, not m.is_healthy, m.is_draining))
+    return members
 
 
 def _fetch_keys(context: WorkerContext, digest: str) -> Bytes:

@@ -62,6 +62,12 @@ class Authorizer:
         """With needs_catalog=False, an unavailable catalog leaves the last known tokens valid."""
         delegation = self._signer.verify_delegation(token)
         key = _get_user_key(token, delegation)
+        replicator = self.registry.replicator
+        # Each further read would cost the request a timeout.
+        if not needs_catalog and replicator.is_disconnected and await replicator.catch_up_replica():
+            user = self.registry.get_last_known(*key)
+            if _has_token(user, token, delegation):
+                return user
         if not use_cache:
             self._lookups.pop(key, None)
         try:
@@ -69,7 +75,7 @@ class Authorizer:
         except InvalidRequestError:
             user = Principal(*key, exists=False)
         except CatalogUnavailableError:
-            if needs_catalog or not await self.registry.replicator.catch_up_replica():
+            if needs_catalog or not await replicator.catch_up_replica():
                 raise
             user = self.registry.get_last_known(*key)
             if not _has_token(user, token, delegation):

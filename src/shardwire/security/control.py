@@ -5,12 +5,10 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import NoReturn
 
 from shardwire.cluster.calls import get_control_monitor
+from shardwire.cluster.fan_out import collect_answers
 from shardwire.cluster.periodic import run_periodically
-from shardwire.cluster.silence import TICK_SECONDS
-from shardwire.cluster.tasks import run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError
 from shardwire.model.metadata import NodeAddress, generate_id
@@ -195,37 +193,26 @@ async def _fetch_audit_events(
     return events
 
 
-async def _raise_on_failure(context: ControlContext, node: int) -> NoReturn:
-    """A node that is reported as failed, for example for its worker, may still serve its log."""
-    while context.membership.is_alive(node):
-        await asyncio.sleep(TICK_SECONDS)
-    await get_control_monitor(context).raise_on_suspicion([node])
-
-
 async def read_audit_log(
     context: ControlContext, request: AuditRequest, caller: Caller
 ) -> AuditReport:
     await context.authorizer.require(caller, "admin", request.array or ALL_ARRAYS)
     events: list[AuditEvent] = []
-    unreachable_nodes: list[int] = []
-    semaphore = asyncio.Semaphore(_AUDIT_READ_CONCURRENCY)
+    monitor, answered_nodes = get_control_monitor(context), set[int]()
 
     async def merge_events(address: NodeAddress) -> None:
-        try:
-            async with semaphore:
-                fetch = _fetch_audit_events(context, address, request)
-                node_events = await run_until_first(
-                    get_control_monitor(context).watch_call(address, fetch),
-                    _raise_on_failure(context, address.node),
-                )
-        except DataUnavailableError:
-            unreachable_nodes.append(address.node)
-            return
-        events[:] = sorted(events + node_events, key=lambda event: event.time)[-request.limit :]
+        with suppress(DataUnavailableError):
+            fetch = _fetch_audit_events(context, address, request)
+            node_events = await monitor.watch_call(address, fetch)
+            events[:] = sorted(events + node_events, key=lambda event: event.time)[-request.limit :]
+            answered_nodes.add(address.node)
 
-    members = context.membership.list_members()
-    await asyncio.gather(*(merge_events(member.address) for member in members))
-    return AuditReport(events, tuple(sorted(unreachable_nodes)))
+    # A node that is reported as failed, for example for its worker, may still serve its log.
+    members = sorted(context.membership.list_members(), key=lambda m: monitor.is_suspect(m.node))
+    for start in range(0, len(members), _AUDIT_READ_CONCURRENCY):
+        batch = members[start : start + _AUDIT_READ_CONCURRENCY]
+        await collect_answers(monitor, {each.node: merge_events(each.address) for each in batch})
+    return AuditReport(events, tuple(sorted({m.node for m in members} - answered_nodes)))
 
 
 def register_control(context: ControlContext) -> None:

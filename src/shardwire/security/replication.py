@@ -3,12 +3,16 @@
 import asyncio
 import math
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import compress
 
 from shardwire.catalog import Catalog, decode_record
+from shardwire.catalog.catalog import CatalogState
+from shardwire.cluster.fan_out import collect_answers
 from shardwire.cluster.members import Member, MemberView
 from shardwire.cluster.quorum import has_quorum, sample_members
+from shardwire.cluster.silence import SilenceMonitor
 from shardwire.config import NodeConfig
 from shardwire.errors import ShardwireError
 from shardwire.rpc.async_client import AsyncClient
@@ -30,8 +34,14 @@ _FETCH_NODE_COUNT = 16
 
 class PrincipalReplicator:
     def __init__(
-        self, config: NodeConfig, catalog: Catalog, membership: MemberView, rpc: AsyncClient
+        self,
+        config: NodeConfig,
+        catalog: Catalog,
+        membership: MemberView,
+        rpc: AsyncClient,
+        get_monitor: Callable[[], SilenceMonitor],
     ) -> None:
+        self._get_monitor = get_monitor
         self.replica = PrincipalReplica(config.state_directory)
         self._node = config.node
         self._failure_domain = config.failure_domain
@@ -44,6 +54,11 @@ class PrincipalReplicator:
         self._fetch_lock = asyncio.Lock()
         # Whether enough nodes answered the latest fetch.
         self._has_quorum = False
+
+    @property
+    def is_disconnected(self) -> bool:
+        """Whether the latest read of the catalog got no answer."""
+        return self._catalog.state is CatalogState.DISCONNECTED
 
     async def poll_catalog(self) -> None:
         if time.monotonic() - self._poll_time < _POLL_INTERVAL_SECONDS:
@@ -67,19 +82,22 @@ class PrincipalReplicator:
     async def push_record(self, record: PrincipalRecord) -> None:
         """Store `record` on this node, and on every live node that answers."""
         request, semaphore = PrincipalRecords([record]), asyncio.Semaphore(_PUSH_CONCURRENCY)
+        monitor = self._get_monitor()
 
         async def push_to_member(member: Member) -> None:
             with suppress(ShardwireError):
                 async with semaphore:
-                    await self._rpc.call_control(
+                    call = self._rpc.call_control(
                         member.address,
                         messages.STORE_PRINCIPALS,
                         request,
                         timeout=_PUSH_TIMEOUT_SECONDS,
                     )
+                    await monitor.watch_call(member.address, call)
 
         members = [member for member in self._list_other_members() if member.is_alive]
-        await asyncio.gather(self.store_records([record]), *map(push_to_member, members))
+        pushes = collect_answers(monitor, {each.node: push_to_member(each) for each in members})
+        await asyncio.gather(self.store_records([record]), pushes)
 
     async def catch_up_replica(self) -> bool:
         """Return whether the replica can substitute for the unavailable catalog.

@@ -18,8 +18,6 @@ from shardwire.transfer.shared_call import SharedCall
 _ADMISSION_PREFIX = "destination-admissions/"
 # The pins of one transaction, within the catalog's limit on operations.
 _MAX_BATCH_SIZE = 50
-# The text of the OverloadedError with which a working source asks for another PinRequest.
-COMPILING_FILTER = "the source is still compiling the filter"
 
 
 def get_pin_prefix(cluster: str) -> str:

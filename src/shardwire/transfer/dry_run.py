@@ -10,10 +10,13 @@ from itertools import accumulate, chain
 from msgspec.structs import replace
 
 from shardwire.arrays.placement import is_writable
+from shardwire.cluster.calls import get_peer_caller
+from shardwire.cluster.fan_out import collect_answers
 from shardwire.cluster.placement import subdivide_domains
 from shardwire.cluster.tasks import run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, OutcomeUnknownError
+from shardwire.maintenance.jobs import get_fan_out
 from shardwire.model.metadata import generate_id, get_original_id
 from shardwire.model.planning import compute_overlaps
 from shardwire.rpc.endpoint import Empty
@@ -24,7 +27,6 @@ from shardwire.transfer.assignment import (
     list_stripes,
     list_unsized_stripes,
 )
-from shardwire.transfer.coordinator.executor import call_worker
 from shardwire.transfer.holders import compute_reservations, fit_holders
 from shardwire.transfer.messages import (
     PlannedOverlap,
@@ -54,11 +56,12 @@ async def _fetch_free_bytes(context: ControlContext) -> dict[int, int]:
 
     async def fetch_capacity(node: int) -> None:
         with suppress(DataUnavailableError):
-            capacity = await call_worker(context, node, GET_CAPACITY, Empty())
+            capacity = await get_fan_out(context).call_node(node, GET_CAPACITY, Empty())
             free_bytes[node] = capacity.available_bytes
 
     members = context.membership.list_members()
-    await asyncio.gather(*(fetch_capacity(member.node) for member in members if member.is_alive))
+    calls = {member.node: fetch_capacity(member.node) for member in members if member.is_alive}
+    await collect_answers(get_peer_caller(context), calls)
     return free_bytes
 
 

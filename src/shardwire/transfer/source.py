@@ -34,6 +34,7 @@ from shardwire.concurrency.futures import await_shielded
 from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayNotFoundError,
+    ErrorReason,
     InvalidRequestError,
     OverloadedError,
     PermissionDeniedError,
@@ -71,7 +72,6 @@ from shardwire.scan.tickets import sign_shards
 from shardwire.system.checksum import compute_checksum
 from shardwire.transfer import messages
 from shardwire.transfer.admission import (
-    COMPILING_FILTER,
     admit_pin,
     get_caller_prefix,
     load_queue_positions,
@@ -434,7 +434,9 @@ class SourceService:
             return
         key = version.schema, pin.columns, pin.where
         if await self._compilations.poll_job(key, partial(_compile_slice, pin, version)) is None:
-            raise OverloadedError(COMPILING_FILTER)
+            raise OverloadedError(
+                "the source is still compiling the filter", reason=ErrorReason.COMPILING_FILTER
+            )
 
     async def _build_snapshot(
         self, pin: Pin, version: Version, limits: DestinationLimits, checksum: int

@@ -12,6 +12,7 @@ from shardwire.concurrency.futures import ignore_exception
 from shardwire.context import ControlContext
 from shardwire.errors import (
     CatalogUnavailableError,
+    ErrorReason,
     NodeUnreachableError,
     OutcomeUnknownError,
     PermissionDeniedError,
@@ -154,7 +155,7 @@ class SourceClient:
             # One node may have missed an upgrade.
             mismatched += (address,)
             others = [seed for seed in seeds if seed not in mismatched]
-            if "protocol version" not in str(error) or not others:
+            if error.reason != ErrorReason.PROTOCOL_VERSION or not others:
                 raise
             self._address = random.choice(others)
             return await self._call_control(endpoint, request, mismatched)

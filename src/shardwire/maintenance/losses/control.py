@@ -31,7 +31,7 @@ from shardwire.cluster.membership import INCOMPLETE_PREFIX
 from shardwire.cluster.placement import is_writable
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
-from shardwire.errors import ArrayNotFoundError, DataUnavailableError
+from shardwire.errors import ArrayNotFoundError, DataUnavailableError, OverloadedError
 from shardwire.maintenance.collection import get_missing_bytes
 from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.losses import messages
@@ -238,6 +238,8 @@ async def _check_shard(context: ControlContext, hints: StoreHints, shard: Shard)
             if not absent.ids:
                 request = messages.CheckShardRequest(shard, hints)
                 return await run_job(context, [node], messages.CHECK_SHARD, request)
+        except OverloadedError:
+            raise
         except DataUnavailableError as error:
             if node in hints.required_nodes:
                 failure = f"live node {node} cannot check the shard of node {shard.node}: {error}"

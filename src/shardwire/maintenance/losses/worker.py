@@ -9,7 +9,7 @@ from shardwire.arrays.messages import RowRange
 from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.concurrency.thread_pool import ThreadPool
 from shardwire.context import WorkerContext
-from shardwire.errors import DataUnavailableError
+from shardwire.errors import DataUnavailableError, OverloadedError
 from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.maintenance.losses import messages
 from shardwire.maintenance.losses.messages import CheckShardRequest, Losses
@@ -49,6 +49,8 @@ def _check_shard(context: WorkerContext, request: CheckShardRequest, lease: Leas
             reply, _ = context.rpc.call(
                 address, messages.LIST_ABSENT, query, timeout=JOB_POLL_TIMEOUT_SECONDS
             )
+        except OverloadedError:
+            raise
         except DataUnavailableError as error:
             if node in hints.required_nodes:
                 raise DataUnavailableError(f"live node {node} does not answer: {error}") from None

@@ -21,7 +21,6 @@ from msgspec.structs import replace
 
 from shardwire import errors
 from shardwire.cluster.members import Member
-from shardwire.transfer.admission import COMPILING_FILTER
 from shardwire.transfer.coordinator import (
     assembling,
     delivery,
@@ -189,7 +188,7 @@ def _record_failure(attempt: Attempt, command: Command, error: Exception) -> Non
                 # The holder fence has refused the manifests.
                 attempt.publication.assemblies = {}
         case events.PinSnapshot():
-            if isinstance(error, errors.OverloadedError) and COMPILING_FILTER in str(error):
+            if getattr(error, "reason", None) == errors.ErrorReason.COMPILING_FILTER:
                 attempt.record_activity(0.0)
             error = pinning.explain_failure(attempt, error)
         case events.AssembleShard():

@@ -121,7 +121,7 @@ class Supervisor:
     async def take_over_transfers(self) -> None:
         """Take over the transfers that no coordinator claimed in two consecutive rounds."""
         context = self._context
-        live_nodes = (m.node for m in context.membership.list_members() if m.is_alive)
+        live_nodes = (m.node for m in context.membership.list_members() if m.is_healthy)
         if context.config.node not in islice(live_nodes, _WATCHER_COUNT):
             self._round_count = 0
             await context.membership.wait_for_change()
