@@ -222,8 +222,8 @@ class Pipeline:
     def _refresh_slice(self) -> None:
         name = self._random.choice(list(self._slices))
         request, tag, _ = self._slices[name]
-        if tag not in (None, *self._tags) or request.colocate_with not in (None, *self._slices):
-            # A refresh repeats the pull, which names something that is gone.
+        if tag not in (None, *self._tags):
+            # A refresh repeats the pull, whose tag is gone.
             with suppress(ArrayNotFoundError):
                 self._call(self._destination.refresh, name, transfer_id=self._generate_name())
                 raise AssertionError(f"the refresh of {name} was accepted: {tag=}, {request=}")

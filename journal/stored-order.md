@@ -26,10 +26,12 @@ partitions, but no node then had a whole one.
 - **Repair** gives a partition one successor, by rendezvous hashing of its index, so all arrays choose
   the same node without knowing each other. Fewer links carry those first copies. A node that would be
   over 85% full is skipped. An extent whose other copy is in the successor's failure domain goes elsewhere.
+- **Pulls and restores** now use the same function, and repair reconciles what faults leave. See
+  [colocation groups](colocation-groups.md).
 - **Rebalancing** moves only further copies. With one copy, even memory use wins over colocation, and
   whole partitions move.
 
 ## Limits
 
 Decimals beyond 64 bits and float16 have no bounds, and float16 keys prune no partitions. `keys=` prunes
-none either. An empty partition keeps an owner that was lost.
+none either.

@@ -1,12 +1,13 @@
-# OR8: arrays with the same first name share one intent
+# OR8: arrays with the same first name shared one intent
 
 - **Found by** a model that tested operators' tasks.
-- **Symptom.** Several arrays were each written as `staging` and then renamed. While one is
-  restored, the restore of another fails after the client's timeout, and the others are not
-  repaired.
-- **Cause.** The first name stays the namespace (`arrays/version_service.py`), whose one intent a
-  restore holds throughout (`backup/restore.py`, `maintenance/repair_loop.py`).
-- **Status: open.**
-- **Test.** `test_restore_does_not_wait_for_restore_of_another_array` and
-  `test_repair_does_not_wait_for_restore_of_another_array` in `tests/backup/test_renamed_arrays.py`,
-  expected to fail.
+- **Symptom.** Several arrays were each written as `staging` and then renamed. While one was
+  restored, the restore of another failed after the client's timeout, and the others were not repaired.
+- **Cause.** Versions that may share objects have one namespace, and so one intent for new copies. The
+  namespace was the first name, although a new write shares nothing with earlier ones of that name.
+- **Fix.** A write, a pull and a restore under a new name each get a unique namespace
+  (`records.build_namespace`). Changes, renames, forks and restores under the same name keep it.
+- **Limit.** Arrays that 0.6.0 wrote keep their namespace until they are replaced. Their records do not
+  show whether a restore has made two of them share objects.
+- **Tests.** `tests/backup/test_renamed_arrays.py`.
+- **Cost.** The name and 17 bytes in each version record.

@@ -38,6 +38,26 @@ def test_documented_examples_run(page):
     assert result.returncode == 0, result.stderr
 
 
+def test_tutorial_join_refuses_an_appended_array():
+    blocks = re.findall(r"```python\n(.*?)```", (ROOT / "docs/tutorial.md").read_text(), re.DOTALL)
+    [join] = [block for block in blocks if "colocate_with" in block]
+    setup = """
+import polars as pl
+import shardwire
+from shardwire.sample_data import generate_events
+platform = shardwire.LocalPlatform({"mother": 1, "lab": 2})
+mother, lab = platform.connect("mother"), platform.connect("lab")
+"""
+    append = """
+lab.write("events", generate_events(seed=0, start_row=200_000, row_count=100), mode="append")
+with platform:
+    join_partitions()
+"""
+    result = run_python("-c", setup + join + append)
+
+    assert "AssertionError: not partitioned" in result.stderr
+
+
 def test_api_reference_covers_every_client_method():
     reference = (ROOT / "docs" / "api.md").read_text()
     names = [name for name in dir(shardwire.Client) if not name.startswith("_")]

@@ -3,15 +3,11 @@
 import time
 
 import numpy as np
-import pytest
 
 import shardwire
 from tests.support.cases import with_control
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="OR11: copies in memory keep their nodes"
-)
 @with_control
 def test_arrays_restored_after_member_change_are_colocated(has_trigger):
     """With the trigger, one of the two arrays is still in memory."""

@@ -14,8 +14,6 @@ import shardwire
 from tests.support.cases import with_control
 from tests.support.platforms import wait_until
 
-REASON = "OR8: arrays with the same first name share one intent"
-
 
 def generate_table(row_count):
     return pa.table({"c0": np.random.default_rng(0).integers(0, 2**62, row_count)})
@@ -53,7 +51,6 @@ def start_slow_restore(resources, backup_directory, has_one_first_name):
     return platform
 
 
-@pytest.mark.xfail(raises=shardwire.DataUnavailableError, strict=False, reason=REASON)
 @with_control
 def test_restore_does_not_wait_for_restore_of_another_array(tmp_path, resources, has_trigger):
     """With the trigger, both arrays were written under the name `staging` and then renamed."""
@@ -65,7 +62,6 @@ def test_restore_does_not_wait_for_restore_of_another_array(tmp_path, resources,
     assert client.read("tuesday").read_all().equals(generate_table(500_000))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason=REASON)
 @with_control
 def test_repair_does_not_wait_for_restore_of_another_array(tmp_path, resources, has_trigger):
     platform = start_slow_restore(resources, tmp_path, has_one_first_name=has_trigger)

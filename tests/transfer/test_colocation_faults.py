@@ -18,9 +18,6 @@ def is_repaired(client: shardwire.Client, names: list[str], lost_node: int) -> b
     return not has_lost_node and not client.get_status().under_replicated_bytes
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="TA3: the pull and repair choose other owners"
-)
 @pytest.mark.parametrize("kill_time", ["during", "after"], ids=["trigger", "control"])
 def test_colocated_pull_stays_colocated_if_a_node_is_lost(kill_time):
     """After repair, each partition of both arrays has the same first node."""
@@ -54,3 +51,85 @@ def test_colocated_pull_stays_colocated_if_a_node_is_lost(kill_time):
         ):
             time.sleep(0.5)
         assert list_first_nodes(lab, "colocated") == list_first_nodes(lab, "base")
+
+
+def list_owners(client: shardwire.Client, name: str) -> list[int]:
+    return [shard.node for shard in client.describe(name).shards]
+
+
+def is_colocated(client: shardwire.Client, names: list[str]) -> bool:
+    """Whether `describe` and `list_partitions` agree on one node for each partition."""
+    layouts = [
+        list_nodes(client, name) for name in names for list_nodes in (list_owners, list_first_nodes)
+    ]
+    return all(layout == layouts[0] for layout in layouts)
+
+
+@pytest.fixture
+def platform():
+    with shardwire.LocalPlatform({"source": 1, "lab": 4}) as platform:
+        keys = np.random.default_rng(1).integers(0, 10**6, 100_000)
+        platform.connect("source").write("events", {"key": keys})
+        pull_events(platform.connect("lab"), "base", partition_count=16)
+        yield platform
+
+
+def pull_events(client: shardwire.Client, name: str, **options) -> None:
+    transfer = client.pull("source", "events", name=name, partition_by=["key"], **options)
+    transfer.wait(60, replicated=True)
+
+
+def test_empty_partitions_leave_a_lost_node_with_the_others(platform):
+    lab = platform.connect("lab")
+    pull_events(lab, "sparse", colocate_with="base", limit=3)
+    assert 3 in list_owners(lab, "sparse")
+
+    platform.get_node("lab", 3).kill(wipe=True)
+
+    wait_until(lambda: 3 not in list_owners(lab, "base") + list_owners(lab, "sparse"), 60)
+    wait_until(lambda: is_colocated(lab, ["base", "sparse"]), 60)
+
+
+def test_restore_joins_an_array_that_a_drain_has_moved(platform):
+    lab = platform.connect("lab")
+    pull_events(lab, "other", colocate_with="base")
+    lab.create_backup("other")
+    lab.drop("other")
+    lab.drain_node(3)
+    lab.cancel_drain(3)
+
+    lab.restore_backup("other")
+
+    assert 3 not in list_owners(lab, "base")
+    assert is_colocated(lab, ["base", "other"])
+
+
+def test_repair_gathers_partitions_that_were_written_beside_an_absent_owner(platform):
+    """The owner returns before repair replaces it, so only the new rows are on other nodes."""
+    lab = platform.connect("lab")
+    columns = {"key": "key", "value": "key % 7"}
+    pull_events(lab, "other", colocate_with="base", columns=columns)
+    expected = lab.read("other").read_all()["key"]
+    node = platform.get_node("lab", 3)
+
+    node.kill()
+    lab.update("other", {"value": "1"})
+    node.start()
+
+    wait_until(lambda: is_colocated(lab, ["base", "other"]), 60)
+    rows = lab.read("other").read_all()
+    assert rows["key"].equals(expected) and rows["value"].unique().to_pylist() == [1]
+
+
+@pytest.mark.parametrize("event", ["rename", "drop"])
+def test_refresh_keeps_its_nodes_once_the_other_array_has_lost_its_name(platform, event):
+    source, lab = platform.connect("source"), platform.connect("lab")
+    pull_events(lab, "other", colocate_with="base")
+    expected_nodes = list_first_nodes(lab, "base")
+    lab.rename("base", "renamed") if event == "rename" else lab.drop("base")
+    source.write("events", {"key": np.full(50_000, 7)}, mode="append")
+
+    status = lab.refresh("other").wait(60, replicated=True)
+
+    assert status.row_count == 150_000
+    assert list_first_nodes(lab, "other") == expected_nodes

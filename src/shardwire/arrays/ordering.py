@@ -16,11 +16,12 @@ from shardwire.model.schema import deserialize_schema, get_field_id
 from shardwire.reordering import RowOrder
 
 
-def build_ordering(schema: pa.Schema, order: RowOrder) -> Ordering:
+def build_ordering(schema: pa.Schema, order: RowOrder, colocation_id: str = "") -> Ordering:
     field_ids = list(map(get_field_id, schema))
     return Ordering(
         tuple(field_ids[index] for index in order.partition_indices),
         tuple((field_ids[key.column_index], key.is_descending) for key in order.sort_keys),
+        colocation_id if order.partition_indices else "",
     )
 
 
@@ -49,7 +50,7 @@ def apply_change(
         if intact_ids.issuperset(version.ordering.partition_by):
             ordering = version.ordering
             if not intact_ids.issuperset(field_id for field_id, _ in ordering.sort_by):
-                ordering = Ordering(ordering.partition_by)
+                ordering = replace(ordering, sort_by=())
     if ordering.partition_by and version.published_row_counts:
         groups = [shards[indices] for indices in version.list_published_shards()]
         row_counts = tuple(sum(shard.row_count for shard in group) for group in groups)

@@ -106,6 +106,11 @@ def get_base_name(array: str) -> str:
     return name[: _MAX_BASE_NAME_LENGTH - _FORK_ID_LENGTH] + digest
 
 
+def build_namespace(array: str, operation_id: str) -> str:
+    """Return the namespace of a version whose objects are all new. The name is only for logs."""
+    return f"{array}+{operation_id[:16]}"
+
+
 def get_namespace(version: Version) -> str:
     """Only versions with equal namespaces share object IDs. Renames, forks and restores keep it."""
     return version.namespace or get_base_name(version.array)
@@ -216,6 +221,7 @@ def build_index_entries(version: Version, has_parts: bool, base: ArrayState | No
         version_index.DEFICIENT: lacks_holders(shards, version.replicas),
         version_index.HAS_KEYS: version.key_digest and not (previous and previous.key_digest),
         version_index.HAS_PARTS: has_parts and not (base and base.part_keys),
+        version_index.PARTITIONED: version.ordering.partition_by,
     }
     groups = [group for group, is_member in conditions.items() if is_member]
     nodes = set() if version_index.WIDE in groups else nodes
@@ -225,7 +231,9 @@ def build_index_entries(version: Version, has_parts: bool, base: ArrayState | No
 def build_all_entries(array: str) -> Transaction:
     """Return index entries that suffice for any record. Nodes delete the needless ones later."""
     groups = version_index.DEFICIENT, version_index.HAS_KEYS, version_index.HAS_PARTS
-    return version_index.build_entries(array, [version_index.WIDE, *groups])
+    return version_index.build_entries(
+        array, [version_index.WIDE, version_index.PARTITIONED, *groups]
+    )
 
 
 def limit_index_entries(transaction: Transaction) -> Transaction:

@@ -31,6 +31,7 @@ from shardwire.arrays.messages import ArrayRequest, MutationRequest, Receipt, Wr
 from shardwire.arrays.mutations import build_node_ticket, summarize_pins
 from shardwire.arrays.pins import PIN_PREFIX
 from shardwire.arrays.placement import resolve_replicas
+from shardwire.arrays.records import build_namespace
 from shardwire.context import ControlContext
 from shardwire.errors import (
     ArrayExistsError,
@@ -178,7 +179,8 @@ class WriteService:
         has_distinct_owners = len({shard.node for shard in staged}) == len(staged)
         version = Version(
             array=ticket.array,
-            id=generate_id(),
+            id=(version_id := generate_id()),
+            namespace=build_namespace(ticket.array, version_id),
             schema=start_recording_columns(ticket.schema),
             replicas=ticket.replicas,
             ordering=ordering,
@@ -279,7 +281,8 @@ def _verify_ordering(context: ControlContext, request: messages.CommitWriteReque
     proof = context.signer.verify(request.ordering, messages.OrderingProof)
     if proof.intent_id != request.intent_id:
         raise PermissionDeniedError("the ordering belongs to another write")
-    return proof.ordering
+    colocation_id = request.intent_id if proof.ordering.partition_by else ""
+    return replace(proof.ordering, colocation_id=colocation_id)
 
 
 def _build_exists_error(array: str) -> ArrayExistsError:

@@ -259,6 +259,8 @@ class LoadShardRequest(BackupRequest, frozen=True):
     sections: tuple[ShardSection, ...]
     keeps_holders: bool
     moves: HolderMoves
+    # If so, the owner gets a copy of each extent, even if all copies are in memory elsewhere.
+    is_partition: bool = False
 
 
 class ObjectRequest(Struct, frozen=True):

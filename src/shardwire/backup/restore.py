@@ -31,13 +31,17 @@ from shardwire.backup.messages import (
     ShardSection,
 )
 from shardwire.backup.operations import retry_step
+from shardwire.catalog.version_index import PARTITIONED
 from shardwire.cluster.holder_fence import load_holder_fence
+from shardwire.cluster.placement import choose_partition_node
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import ArrayExistsError, ConflictError, CorruptDataError, DataUnavailableError
+from shardwire.maintenance.colocation import Colocation
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
 from shardwire.maintenance.jobs import run_job
 from shardwire.maintenance.repair import repair_all_shards
+from shardwire.maintenance.snapshot import get_snapshot_reader
 from shardwire.model.metadata import Shard, Version, generate_id
 from shardwire.rpc.endpoint import Caller
 from shardwire.security.principals import build_authorization
@@ -75,7 +79,7 @@ async def _restore_record(
 ) -> None:
     array, catalog = request.new_name, context.catalog
     authorization = build_authorization(caller, ("admin", request.array), ("admin", array))
-    namespace = records.get_namespace(replace(record.version, array=array))
+    namespace = _choose_namespace(request, record)
     intent = ExclusiveIntent(catalog, get_copy_intent_id(namespace), array, Priority.OPERATOR)
     versions = [backup_id.partition("-")[2]]
     build_event = partial(context.audit.build_event, caller, "restore_backup", versions=versions)
@@ -108,6 +112,29 @@ async def _restore_record(
         await intent.renew_during(retry_step(load_and_publish, request.timeout_seconds))
     finally:
         await intent.close()
+
+
+def _choose_namespace(request: RestoreRequest, record: BackupRecord) -> str:
+    if request.new_name == request.array:
+        return records.get_namespace(replace(record.version, array=request.array))
+    return records.build_namespace(request.new_name, request.operation_id)
+
+
+async def _choose_partition_owners(
+    context: ControlContext, version: Version, nodes: Sequence[int], keeps_layout: bool
+) -> list[int]:
+    """Return each shard's owner. A partition joins those of the colocated arrays that exist."""
+    snapshot = await get_snapshot_reader(context.catalog, frozenset([PARTITIONED])).read_snapshot()
+    current = Colocation(snapshot, frozenset(nodes)).get_owners(version)
+    owners = []
+    for index, indices in enumerate(version.list_published_shards()):
+        shards = version.shards[indices]
+        if current and version.ordering.colocation_id:
+            preferred = current[index]
+        else:
+            preferred = shards[0].node if keeps_layout else nodes[index % len(nodes)]
+        owners += [choose_partition_node(index, nodes, [preferred])] * len(shards)
+    return owners
 
 
 async def _load_commit_base(
@@ -143,12 +170,11 @@ async def _load_version(
     moves = messages.HolderMoves()
     if keeps_layout:
         moves = await plan_holder_moves(context, array, target.attempt_id, saved, nodes, replicas)
-    keeps_shards = keeps_layout or bool(record.version.ordering.partition_by)
+    is_partitioned = bool(record.version.ordering.partition_by)
+    keeps_shards = keeps_layout or is_partitioned
     owners = [shard.node for shard in saved]
-    if keeps_shards and not keeps_layout:
-        # The owner follows from the partition's index, so colocated arrays stay colocated.
-        for index, indices in enumerate(record.version.list_published_shards()):
-            owners[indices] = [nodes[index % len(nodes)]] * len(owners[indices])
+    if is_partitioned:
+        owners = await _choose_partition_owners(context, record.version, nodes, keeps_layout)
     whole_sections = [(ShardSection(shard, 0, shard.row_count),) for shard in saved]
     planned: Sequence[_PlannedShard] = list(zip(owners, whole_sections, strict=True))
     planned = planned if keeps_shards else divide_shards(saved, nodes)
@@ -159,7 +185,7 @@ async def _load_version(
         if not sections:
             return StagedShard(owner)
         job = messages.LoadShardRequest(
-            array, backup_id, target, owner, replicas, sections, keeps_layout, moves
+            array, backup_id, target, owner, replicas, sections, keeps_layout, moves, is_partitioned
         )
         node = owner if owner in nodes else nodes[owner % len(nodes)]
         return await run_job(context, [node], messages.LOAD_SHARD, job)
@@ -174,6 +200,7 @@ async def _load_version(
         record.version,
         array=request.new_name,
         id=version_id,
+        namespace=_choose_namespace(request, record),
         pull=copy_pull(record.version, version_id),
         replicas=replicas,
         pending_transfer=None,

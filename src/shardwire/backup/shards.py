@@ -96,6 +96,7 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
     writable = {member.node for member in members if is_writable(member)}
     file_nodes, base_nodes = _find_bases(context, request, extents, members, lease)
     balanced = apply_holder_moves(extents, request.moves, domains)
+    owners = [request.owner] if request.is_partition and request.owner in writable else []
     candidates = {}
     for index, extent in enumerate(extents):
         saved = [node for node in extent.holders if node in writable]
@@ -106,7 +107,7 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
         chosen = choose_holders(
             members, request.owner, index, len(extents), request.replicas, existing
         )
-        candidates[extent.id] = [*chosen, *saved]
+        candidates[extent.id] = [*owners, *chosen, *saved]
 
     def build_request(object_ids: tuple[str, ...]) -> messages.LoadObjectsRequest:
         sources = tuple(tuple(file_nodes[key]) for key in object_ids)
@@ -119,7 +120,8 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
         confirmed = jobs.confirmed_nodes[extent_id]
         failed = jobs.failures[extent_id].keys() | jobs.node_errors.keys()
         # The copies that are still in memory stay there, because a full cluster cannot move them.
-        nodes = [n for n in (*base_nodes[extent_id], *candidates[extent_id]) if n not in failed]
+        preferred = (*owners, *base_nodes[extent_id], *candidates[extent_id])
+        nodes = [node for node in preferred if node not in failed]
         if not nodes and not confirmed:
             # The directories may have moved to other nodes.
             nodes = [node for node in domains if node not in failed]

@@ -35,6 +35,7 @@ WIDE = "wide"
 DEFICIENT = "deficient"
 HAS_KEYS = "keys"
 HAS_PARTS = "parts"
+PARTITIONED = "partitioned"
 
 Group = int | str
 

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from msgspec.structs import replace
 
 from shardwire.cluster.members import Member
+from shardwire.system.checksum import compute_checksum
 
 DEFAULT_REPLICAS = 2
 _SUBDOMAIN_SEPARATOR = "\0"
@@ -116,6 +117,19 @@ def _order_by_load(
         else:
             loaded.append((utilization, len(loaded), member))
     yield from (member for _, _, member in sorted(loaded))
+
+
+def choose_partition_node(
+    partition_index: int, nodes: Collection[int], preferred_nodes: Iterable[int] = ()
+) -> int:
+    """Return the first of `preferred_nodes` that is in `nodes`, or else one by rendezvous hashing.
+
+    Pulls, repair, drains and restores all call this. It does not depend on the array.
+    """
+    for node in preferred_nodes:
+        if node in nodes:
+            return node
+    return min(nodes, key=lambda node: compute_checksum(b"%d %d" % (partition_index, node)))
 
 
 def get_metadata_copy_count(replicas: int) -> int:

@@ -157,7 +157,7 @@ class RelocateRequest(_Attempt, frozen=True):
     moves: tuple[Move, ...] = ()
     # The extents that background work repairs, each with the preferred nodes for its new copies.
     targets: tuple[tuple[str, tuple[int, ...]], ...] = ()
-    # The next owner of a partition, which comes first among the holders of each extent.
+    # The next owner of a partition. It becomes the first holder of each extent.
     successor: int | None = None
     # The excluded nodes that have only lost their memory, and so can take new copies.
     restarted_nodes: frozenset[int] = frozenset()

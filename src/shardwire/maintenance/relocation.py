@@ -118,7 +118,7 @@ class _Relocation:
         self._members = {member.node: member for member in context.directory.list_members()}
         self._domains = map_domains(self._list_members())
         extents, targets = list(self._manifest), dict(request.targets)
-        moves = assign_moves(extents, request.moves)
+        self._moves = assign_moves(extents, request.moves)
         # These three are by index, and omit the extents that a later round repairs.
         self._extents: dict[int, Extent] = {}
         self._planned_targets: dict[int, Sequence[int]] = {}
@@ -126,7 +126,9 @@ class _Relocation:
         self._holders: dict[int, list[int]] = {}
         for index, extent in enumerate(extents):
             excluded_nodes, planned = request.excluded_nodes, targets.get(extent.id)
-            if move := moves.get(index):
+            if planned is None and (move := self._plan_successor_move(extent)):
+                self._moves[index] = move
+            if move := self._moves.get(index):
                 excluded_nodes, planned = frozenset([move.source]), (move.target,)
             holders = _select_holders(extent.holders, excluded_nodes, self._domains)
             listed = [node for node in extent.holders if node not in excluded_nodes]
@@ -138,6 +140,17 @@ class _Relocation:
                 self._planned_targets[index] = planned or ()
         self._target_errors: dict[int, Exception] = {}
         self._source_errors: dict[str, str] = {}
+
+    def _plan_successor_move(self, extent: Extent) -> Move | None:
+        """The successor takes the place of the holder in its failure domain, or of the first."""
+        request, holders, domains = self._request, extent.holders, self._domains
+        if (successor := request.successor) is None or successor in holders or request.moves:
+            return None
+        copy_count = len(_select_holders(holders, request.excluded_nodes, domains))
+        if not len(holders) == copy_count == request.replicas:
+            return None
+        source = max(holders, key=lambda n: domains.get(n) == domains.get(successor))
+        return Move(holders, source, successor, extent.stored_bytes)
 
     def _list_members(self) -> Sequence[Member]:
         return subdivide_domains(self._context.directory.list_members(), self._request.replicas)
@@ -174,7 +187,9 @@ class _Relocation:
             is_complete = len(holders) >= request.replicas
             holders = _order_holders(extent.holders, holders + retained, is_complete)
             holders.sort(key=lambda node: node != request.successor)
-            if set(holders) != set(extent.holders):
+            if set(holders) != set(extent.holders) or (
+                holders[0] == request.successor != extent.holders[0]
+            ):
                 replacements[index] = [replace(extent, holders=tuple(holders))]
         manifest_copy_count = len(set(shard.manifest_holders) - request.excluded_nodes)
         configured_domains = map_domains(self._members.values())
@@ -182,6 +197,7 @@ class _Relocation:
         manifest_domain_count = len(select_distinct_holders(shard.manifest_holders, self._domains))
         if not (
             replacements
+            or request.successor not in (None, shard.node)
             or shard.earlier_manifests
             or manifest_domain_count < request.replicas
             or manifest_copy_count < len(shard.manifest_holders)
@@ -222,7 +238,7 @@ class _Relocation:
                 planned = (n for n in self._planned_targets[index] if n not in self._target_errors)
                 distinct = select_distinct_holders([*holders, *planned], self._domains)
                 chosen: Sequence[int] = distinct[:replicas]
-                if len(chosen) < replicas and not self._request.moves:
+                if len(chosen) < replicas and not (self._request.moves or index in self._moves):
                     slot = index % width if width < SCATTER_WIDTH else index
                     extent_count = len(self._manifest)
                     chosen = choose_holders(members, owner, slot, extent_count, replicas, chosen)

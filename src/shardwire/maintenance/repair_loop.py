@@ -1,4 +1,4 @@
-"""Replaces the copies on lost and draining nodes. The cluster's leader runs it."""
+"""Replaces the copies on lost and draining nodes, and colocates partitions. The leader runs it."""
 
 import asyncio
 import logging
@@ -7,12 +7,13 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 
 from shardwire.arrays.records import build_relocate, get_namespace, get_version_key
-from shardwire.catalog.version_index import DEFICIENT, Group
+from shardwire.catalog.version_index import DEFICIENT, PARTITIONED, Group
 from shardwire.cluster.domains import map_domains
 from shardwire.cluster.holder_fence import load_holder_fence
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
 from shardwire.maintenance.collection import MAX_REVISION_AGE_SECONDS
+from shardwire.maintenance.colocation import Colocation
 from shardwire.maintenance.exclusive_intent import (
     ExclusiveIntent,
     Priority,
@@ -44,10 +45,15 @@ _MAX_ROUND_COUNT = 64
 _MAX_BACKLOG_COUNT = 256
 
 
+def _list_index_groups(unusable_nodes: Collection[int]) -> frozenset[Group] | None:
+    groups = list_groups(unusable_nodes)
+    return groups and groups | {PARTITIONED}
+
+
 class RepairLoop:
     def __init__(self, context: ControlContext) -> None:
         self._context = context
-        self._groups = list_groups(())
+        self._groups = _list_index_groups(())
         self._reader = SnapshotReader(context.catalog, self._groups)
         self._planner = RepairPlanner(context)
         # When this node first saw each dead member, by node ID and record revision.
@@ -85,7 +91,7 @@ class RepairLoop:
         if self._healthy_state == (revision, usable_nodes):
             return
         unusable_nodes = self._list_unusable_nodes(usable_nodes)
-        if (groups := list_groups(unusable_nodes)) != self._groups:
+        if (groups := _list_index_groups(unusable_nodes)) != self._groups:
             self._groups, self._reader = groups, SnapshotReader(self._context.catalog, groups)
         snapshot = await self._reader.read_snapshot()
         # The snapshot may name a node that has only just joined.
@@ -95,7 +101,8 @@ class RepairLoop:
             self._healthy_state = None
             return
         namespaces, urgent_namespaces = defaultdict[str, set[str]](set), set()
-        for record in self._list_repairable(snapshot.records.values(), usable_nodes):
+        colocation = Colocation(snapshot, usable_nodes)
+        for record in self._list_repairable(snapshot.records.values(), usable_nodes, colocation):
             version = record.version
             namespaces[namespace := get_namespace(version)].add(version.array)
             shards = (shard for shard in version.shards if shard.row_count)
@@ -126,9 +133,11 @@ class RepairLoop:
         def needs_entry(group: Group, record: VersionRecord) -> bool:
             if group == DEFICIENT:
                 return record.needs_repair(nodes, domains)
+            if group == PARTITIONED:
+                return bool(record.partition_owners)
             return group in record.holders
 
-        groups: list[Group] = [DEFICIENT, *unusable_nodes]
+        groups: list[Group] = [DEFICIENT, PARTITIONED, *unusable_nodes]
         await self._reader.delete_unused_entries(needs_entry, groups, revision)
 
     def _list_unusable_nodes(self, usable_nodes: frozenset[int]) -> set[int]:
@@ -148,7 +157,7 @@ class RepairLoop:
         )
 
     def _list_repairable(
-        self, records: Iterable[VersionRecord], usable_nodes: frozenset[int]
+        self, records: Iterable[VersionRecord], usable_nodes: frozenset[int], colocation: Colocation
     ) -> list[VersionRecord]:
         domains = RepairDomains(self._context.membership.list_members())
         return [
@@ -161,7 +170,10 @@ class RepairLoop:
                 min(version.replicas, 2) <= domains[version.replicas].copy_count
                 or any(shard.earlier_manifests for shard in version.shards)
             )
-            and record.needs_repair(usable_nodes, domains[version.replicas].domains)
+            and (
+                record.needs_repair(usable_nodes, domains[version.replicas].domains)
+                or colocation.list_misplaced_shards(record)
+            )
         ]
 
     async def _repair_namespace(self, namespace: str) -> None:
@@ -201,12 +213,20 @@ class RepairLoop:
             for key in reader.versions.list_keys(name)
         ]
         found = filter(None, map(snapshot.records.get, keys))
-        repairable = self._list_repairable(found, usable_nodes)
+        colocation = Colocation(snapshot, usable_nodes)
+        repairable = self._list_repairable(found, usable_nodes, colocation)
         records = [record for record in repairable if get_namespace(record.version) == namespace]
         if not records:
             return False
-        versions = [record.version for record in records]
-        async with self._planner.plan_relocations(versions, intent.id, usable_nodes) as requests:
+        for record in records:
+            # Empty shards of different partitions are equal, so `replacements` cannot have them.
+            moved = colocation.move_empty_shards(record)
+            if moved != record.version and await catalog.commit(
+                build_relocate(moved, record.revision)
+            ):
+                return True
+        plan = self._planner.plan_relocations(records, intent.id, usable_nodes, colocation)
+        async with plan as requests:
             results = await run_relocations(self._context, requests)
         if not (replacements := select_replacements(namespace, results)):
             return False

@@ -27,6 +27,7 @@ from shardwire.cluster.members import Member
 from shardwire.cluster.messages import GET_WORKER_USAGE
 from shardwire.cluster.placement import (
     MemoryLoads,
+    choose_partition_node,
     get_configured_domain,
     is_writable,
     place_copies,
@@ -36,6 +37,7 @@ from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance import messages
+from shardwire.maintenance.colocation import Colocation
 from shardwire.maintenance.copying import DESCRIBE_SHARING
 from shardwire.maintenance.health import get_holders, needs_manifest_copy, needs_repair
 from shardwire.maintenance.jobs import run_job
@@ -48,10 +50,10 @@ from shardwire.maintenance.messages import (
     RelocateRequest,
 )
 from shardwire.maintenance.repair import MAX_CONCURRENT_SHARDS, list_relocating_nodes
-from shardwire.model.metadata import Shard, Version
+from shardwire.maintenance.snapshot import VersionRecord
+from shardwire.model.metadata import Shard
 from shardwire.rpc.endpoint import Empty
 from shardwire.store.budget import compute_headroom
-from shardwire.system.checksum import compute_checksum
 
 # The nodes within this utilization of the mean share the work, so that many links carry it.
 MAX_EXCESS_UTILIZATION = 0.03
@@ -62,6 +64,28 @@ MAX_USAGE_WAIT_SECONDS = 10.0
 
 # The nodes for the new copies, by extent ID.
 Targets = dict[str, tuple[int, ...]]
+
+
+class PartitionMove(NamedTuple):
+    partition_index: int
+    preferred_nodes: Sequence[int]
+    # Otherwise the partition stays unless a preferred node takes it.
+    has_lost_owner: bool
+
+
+def _list_partition_moves(
+    records: Sequence[VersionRecord], usable_nodes: frozenset[int], colocation: Colocation
+) -> dict[Shard, PartitionMove]:
+    moves = {}
+    for record in filter(lambda record: record.partition_owners, records):
+        version, misplaced = record.version, colocation.list_misplaced_shards(record)
+        owners = colocation.get_owners(version)
+        for partition, indices in enumerate(version.list_published_shards()):
+            for index, shard in enumerate(version.shards[indices], indices.start):
+                is_lost = shard.node not in usable_nodes
+                if shard.manifest_id and (is_lost or index in misplaced):
+                    moves[shard] = PartitionMove(partition, owners[partition:][:1], is_lost)
+    return moves
 
 
 class Subdivision(NamedTuple):
@@ -102,23 +126,21 @@ class TargetChooser:
     def has_members(self, members: Sequence[Member]) -> bool:
         return members == list(self._members.values())
 
-    def choose_successor(self, request: DeficitRequest, partition: int | None) -> int | None:
-        """Return the node for all rows of a partition that has lost its owner, if they fit.
-
-        It depends on the partition's index and not on its array, which keeps arrays colocated.
-        """
-        shard = request.shard
-        if partition is None or shard.node not in request.excluded_nodes:
+    def choose_successor(self, request: DeficitRequest, move: PartitionMove) -> int | None:
+        """Return the node for all rows of a partition, if they fit."""
+        shard, live_nodes = request.shard, [member.node for member in self._candidates]
+        absent_nodes = request.excluded_nodes & {shard.node}
+        if select_retained_holders(absent_nodes, live_nodes, request.replicas, self._members):
             return None
-        live_nodes = (member.node for member in self._candidates)
-        if select_retained_holders([shard.node], live_nodes, request.replicas, self._members):
+        nodes = [
+            node
+            for node in live_nodes
+            if (move.has_lost_owner or node in move.preferred_nodes)
+            and self.loads.get_utilization(node, shard.stored_bytes) < _MAX_UTILIZATION
+        ]
+        if not nodes:
             return None
-        nodes = (
-            member.node
-            for member in self._candidates
-            if self.loads.get_utilization(member.node, shard.stored_bytes) < _MAX_UTILIZATION
-        )
-        return min(nodes, key=lambda n: compute_checksum(b"%d %d" % (partition, n)), default=None)
+        return choose_partition_node(move.partition_index, nodes, move.preferred_nodes)
 
     def assign_targets(
         self,
@@ -222,10 +244,16 @@ class RepairPlanner:
 
     @asynccontextmanager
     async def plan_relocations(
-        self, versions: Sequence[Version], intent_id: str, usable_nodes: frozenset[int]
+        self,
+        records: Sequence[VersionRecord],
+        intent_id: str,
+        usable_nodes: frozenset[int],
+        colocation: Colocation,
     ) -> AsyncIterator[list[RelocateRequest]]:
         """Plan one round for versions of one namespace. Other plans allow for it until exit."""
+        versions = [record.version for record in records]
         namespace = get_namespace(versions[0])
+        moves = _list_partition_moves(records, usable_nodes, colocation)
         domains = RepairDomains(self._context.membership.list_members())
         replicas = {shard: version.replicas for version in versions for shard in version.shards}
         requests = {
@@ -234,7 +262,8 @@ class RepairPlanner:
             )
             for version in versions
             for shard in version.shards
-            if needs_repair(shard, version.replicas, usable_nodes)
+            if shard in moves
+            or needs_repair(shard, version.replicas, usable_nodes)
             or needs_manifest_copy(shard, version.replicas)
             or may_lack_domains(shard, version.replicas, domains[version.replicas].domains)
         }
@@ -244,29 +273,25 @@ class RepairPlanner:
         deficits: dict[Shard, list[Copy]] = dict(zip(requests, found, strict=True))
         shared_bytes = await self._measure_sharing(found)
         targets, shard_targets, successors = self._targets, {}, {}
-        partitions = {
-            shard: index
-            for version in versions
-            if version.ordering.partition_by
-            for index, indices in enumerate(version.list_published_shards())
-            for shard in version.shards[indices]
-        }
         try:
             async with self._lock:
-                if any(found):
+                if moves or any(found):
                     await self._wait_for_usage(usable_nodes)
                 pending_bytes = self._pending_bytes[namespace] = Counter()
                 for shard, request in requests.items():
-                    successors[shard] = self._chooser.choose_successor(
-                        request, partitions.get(shard)
-                    )
+                    move = moves.get(shard)
+                    successor = self._chooser.choose_successor(request, move) if move else None
+                    successors[shard] = successor
+                    if successor is not None and not deficits[shard]:
+                        self._chooser.loads.add_bytes(successor, shard.stored_bytes)
+                        pending_bytes[successor] += shard.stored_bytes
                     pending_bytes += await asyncio.to_thread(
                         self._chooser.assign_targets,
                         request,
                         deficits[shard],
                         shared_bytes,
                         targets,
-                        successors[shard],
+                        successor,
                     )
                     # Another version can list the same extents with other holders.
                     shard_targets[shard] = tuple(
@@ -288,6 +313,7 @@ class RepairPlanner:
                 # With too few domains, a relocation that adds no copy would repeat in every round.
                 if request.replicas == replicas[shard]
                 or deficits[shard]
+                or successors[shard] is not None
                 or shard.earlier_manifests
                 or _lacks_manifest_domains(request, domains[replicas[shard]].domains)
             ]

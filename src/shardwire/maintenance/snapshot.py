@@ -67,6 +67,23 @@ class VersionRecord:
         return frozenset[int]().union(*map(get_holders, self.version.shards))
 
     @cached_property
+    def partition_owners(self) -> tuple[int, ...]:
+        """Empty unless the version is partitioned."""
+        version = self.version
+        slices = version.list_published_shards() if version.ordering.partition_by else []
+        return tuple(version.shards[indices.start].node for indices in slices)
+
+    @cached_property
+    def has_whole_partitions(self) -> bool:
+        """Whether each partition's owner has all of its rows."""
+        version, owners = self.version, self.partition_owners
+        return all(
+            shard.node == owner and not shard.lacks_owner
+            for owner, indices in zip(owners, version.list_published_shards(), strict=False)
+            for shard in version.shards[indices]
+        )
+
+    @cached_property
     def _lacks_holders(self) -> bool:
         return lacks_holders(self.version.shards, self.version.replicas)
 

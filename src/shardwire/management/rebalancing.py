@@ -255,9 +255,16 @@ class Rebalancer:
         intent = ExclusiveIntent(
             catalog, get_copy_intent_id(get_namespace(version)), array, Priority.REBALANCING
         )
+        moves_partitions = version.replicas == 1 and version.ordering.partition_by
         requests = [
             RelocateRequest(
-                intent.id, shard, version.replicas, frozenset(), True, moves=tuple(moves[shard])
+                intent.id,
+                shard,
+                version.replicas,
+                frozenset(),
+                True,
+                moves=tuple(moves[shard]),
+                successor=moves[shard][0].target if moves_partitions else None,
             )
             for shard in version.shards
             if shard in moves

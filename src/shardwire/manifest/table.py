@@ -165,6 +165,7 @@ class Manifest(Sequence[Extent]):
             merge_bounds(page.shard_bounds for page in self.pages),
             len(self),
             bool(self.is_clean.all()),
+            lacks_owner=any(node not in each for each in holder_sets),
         )
 
     def list_holder_sets(self) -> set[tuple[int, ...]]:

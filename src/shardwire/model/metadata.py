@@ -81,6 +81,8 @@ class Shard(Struct, frozen=True, array_like=True):
     domain_digest: int = 0
     # Nodes that were down during repair, each with the ID of its manifest of the same extents.
     earlier_manifests: tuple[tuple[int, str], ...] = ()
+    # Whether some extent has no copy on `node`.
+    lacks_owner: bool = False
 
     def list_manifest_nodes(self) -> tuple[int, ...]:
         """Return the holders of the current manifest, and then those of the earlier ones."""
@@ -97,6 +99,8 @@ class Ordering(Struct, frozen=True, array_like=True):
     partition_by: tuple[str, ...] = ()
     # Each with whether it is descending.
     sort_by: tuple[tuple[str, bool], ...] = ()
+    # Equal for the arrays whose partitions belong on the same nodes. See maintenance/colocation.py.
+    colocation_id: str = ""
 
 
 class Version(Struct, frozen=True, kw_only=True):
@@ -119,7 +123,7 @@ class Version(Struct, frozen=True, kw_only=True):
     pull: bytes = b""
     # KeySet.digest of that pull's keys, which the cluster keeps for refreshes.
     key_digest: str | None = None
-    # The result of records.get_namespace before the first rename. Empty if there was none.
+    # See records.get_namespace. Releases up to 0.6.0 set it only in a rename.
     namespace: str = ""
     ordering: Ordering = Ordering()
 

@@ -1,5 +1,6 @@
 """Has a holder write each part's manifest: first with one copy of each row, and then with all."""
 
+from shardwire.cluster.placement import choose_partition_node, is_writable
 from shardwire.model.metadata import Shard
 from shardwire.transfer.coordinator import abandonment, events, reservations
 from shardwire.transfer.coordinator.attempt import Assembly, Attempt, Holdings
@@ -127,6 +128,17 @@ def _plan_partial_assembly(
     return Assembly(part.node if part.node in nodes else nodes[0], request, {})
 
 
+def _choose_owner(attempt: Attempt, holdings: Holdings, index: int, holder: int) -> int:
+    """Repair later gathers the rows of a partition on its owner."""
+    record, lost_nodes = attempt.record, holdings.silent_nodes & holdings.unusable_nodes
+    if (owner := record.output_parts[index].node) not in lost_nodes:
+        return owner
+    if record.replicas == 1 or not (record.shuffle and record.shuffle.order.partition_indices):
+        return holder
+    nodes = {node for node, member in attempt.members.items() if is_writable(member)} - lost_nodes
+    return choose_partition_node(index, nodes or [holder])
+
+
 def _plan_assembly(
     attempt: Attempt, holdings: Holdings, index: int, part: Part, replicas: int
 ) -> Assembly | None:
@@ -139,11 +151,10 @@ def _plan_assembly(
     is_published = all(record.digests.get(each.stripe.start) == each.digest for each in stripes)
     nodes = [node for each in stripes for node in each.nodes]
     node = part.node if part.node in nodes else nodes[0]
-    is_owner_lost = part.node in holdings.silent_nodes & holdings.unusable_nodes
     published = attempt.publication.shards
     request = AssembleRequest(
         intent_id=record.intent_id,
-        owner=node if is_owner_lost else part.node,
+        owner=_choose_owner(attempt, holdings, index, node),
         stripes=stripes,
         replicas=replicas,
         excluded_nodes=holdings.silent_nodes,

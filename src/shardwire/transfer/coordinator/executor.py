@@ -11,6 +11,7 @@ from shardwire.arrays.ordering import build_ordering
 from shardwire.arrays.pins import list_pins
 from shardwire.arrays.records import (
     ArrayState,
+    build_namespace,
     build_publish,
     build_relocate,
     load_array,
@@ -183,6 +184,7 @@ class Executor:
             version = Version(
                 array=name,
                 id=record.intent_id,
+                namespace=build_namespace(name, record.intent_id),
                 schema=command.schema,
                 replicas=record.replicas,
                 shards=command.shards or (),
@@ -190,8 +192,10 @@ class Executor:
                 pull=encode_pull(record),
                 key_digest=keys.digest if (keys := self._spec.subset.keys) else None,
             )
-            if record.shuffle is not None:
-                ordering = build_ordering(deserialize_schema(command.schema), record.shuffle.order)
+            if record.shuffle is not None and record.partitioning is not None:
+                colocation_id = record.partitioning.colocation_id or record.intent_id
+                schema = deserialize_schema(command.schema)
+                ordering = build_ordering(schema, record.shuffle.order, colocation_id)
                 version = replace(version, ordering=ordering)
             # The transaction compares the name, so a name that must be unused needs no read.
             state = await load_array(catalog, name) if self._spec.replace else ArrayState(name)

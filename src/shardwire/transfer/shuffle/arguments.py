@@ -65,8 +65,11 @@ async def resolve_partitioning(
 ) -> Partitioning | None:
     if spec.partition_by is None:
         return Partitioning() if spec.sort_by else None
-    if (name := spec.colocate_with) is not None:
+    name = spec.colocate_with
+    if name is not None:
         await authorize_array(context, caller, "read", name)
+    # If that array was renamed or dropped, a refresh keeps the nodes that it shares with others.
+    if name and (not is_refresh or (await load_array(context.catalog, name)).version):
         other = await load_current_version(context, caller, name)
         if (found := get_partitioning(other)) is None:
             raise InvalidRequestError(
@@ -83,12 +86,13 @@ async def resolve_partitioning(
                 f"partition_count={spec.partition_count}, but colocate_with={name!r} has "
                 f"{len(owners)} partitions"
             )
-        return Partitioning(len(owners), await fetch_partition_nodes(context, other))
+        nodes = await fetch_partition_nodes(context, other)
+        return Partitioning(len(nodes), nodes, colocation_id=other.ordering.colocation_id)
     # Other arrays may be colocated with the one that a refresh replaces.
     version = (await load_array(context.catalog, spec.name)).version if is_refresh else None
     found = get_partitioning(version) if version else None
     if version and found and spec.partition_count in (None, len(found[1])):
         nodes = await fetch_partition_nodes(context, version)
-        return Partitioning(len(nodes), nodes, may_reassign=True)
+        return Partitioning(len(nodes), nodes, True, version.ordering.colocation_id)
     default_count = choose_partition_count(len(context.membership.list_members()))
     return Partitioning(spec.partition_count or default_count)

@@ -28,10 +28,12 @@ class Partitioning(Struct, frozen=True):
     """What the request's arguments meant on this cluster when the pull was accepted."""
 
     partition_count: int = 1
-    # The first usable one owns the partition. Empty if the partitions are assigned by size.
+    # The first one owns the partition, if it is usable. Empty if partitions are assigned by size.
     nodes: PartitionNodes = ()
     # Whether they are assigned by size if they do not fit there.
     may_reassign: bool = False
+    # Ordering.colocation_id of the array that has `nodes`.
+    colocation_id: str = ""
 
 
 class ShufflePlan(Struct, frozen=True, kw_only=True):

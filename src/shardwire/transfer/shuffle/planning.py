@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 
 from shardwire.arrays.placement import SCATTER_WIDTH
 from shardwire.cluster.members import Member
+from shardwire.cluster.placement import choose_partition_node
 from shardwire.reordering import estimate_working_bytes
 from shardwire.scan.messages import Size
 from shardwire.scan.pieces import sum_sizes
@@ -181,8 +182,8 @@ class ShufflePlanner:
         counts = (len([*group]) for _, group in groupby(self._plan.buckets.partitions))
         ranges = [range(*bounds) for bounds in pairwise([0, *accumulate(counts)])]
         sizes = [self._costs[each.start : each.stop].sum() for each in ranges]
-        usable = ([node for node in each if node in self._usable_nodes] for each in nodes)
-        fixed = {index: each[0] for index, each in enumerate(usable) if each}
+        usable_nodes = set(self._usable_nodes)
+        fixed = {i: choose_partition_node(i, usable_nodes, n[:1]) for i, n in enumerate(nodes)}
         return list(zip(assign_partitions(sizes, self._weights, fixed), ranges, strict=True))
 
     def _build_part(self, node: int, buckets: range) -> Part:
