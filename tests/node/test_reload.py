@@ -177,3 +177,18 @@ def can_list_arrays(profile):
             return bool(client.list_arrays())
         except shardwire.DataUnavailableError:
             return False
+
+
+def test_new_trust_ignores_the_entry_of_a_removed_node(run_command, initialize_cluster):
+    """OS5: `remove-node` leaves the node's directory, whose peer ID would revive old grants."""
+    initialize_cluster("mother", "mother", 7400)
+    initialize_cluster("lab", "lab", 7402)
+    run_command("trust mother lab/cluster.toml")
+    shutil.copytree("mother/node-0", "mother/node-1")
+    path = Path("mother/node-0/node.toml")
+    config = load_toml(path, NodeConfig)
+    save_config(replace(config, peers=()), path)
+
+    run_command("trust mother lab/cluster.toml")
+
+    assert load_toml(path, NodeConfig).peers[0].id != config.peers[0].id

@@ -165,7 +165,8 @@ def _plan_deletions(ages: dict[Entry, float]) -> tuple[list[Transaction], bool]:
         for entry in ages
         if entry.key.startswith(PIN_PREFIX)
     }
-    pinned_version_ids = {pin.version_id for pin in pins.values()}
+    # A fork has the version IDs of its array.
+    pinned_versions = {(pin.array, pin.version_id) for pin in pins.values()}
     deletions, is_expiry_near = [], False
     for entry, age in ages.items():
         deletion = Transaction({entry.key: entry.revision}, deletes=[entry.key])
@@ -190,7 +191,7 @@ def _plan_deletions(ages: dict[Entry, float]) -> tuple[list[Transaction], bool]:
             is_expiry_near |= _is_expired(age + LEASE_RENEWAL_SECONDS, intent.ttl)
         elif _is_expired(age, RETIREMENT_GRACE_SECONDS):
             retirement = decode_record(entry.value, Retirement)
-            if retirement.version_id not in pinned_version_ids:
+            if (retirement.array, retirement.version_id) not in pinned_versions:
                 version_key = get_version_key(retirement.array, retirement.version_id)
                 # A pin has delayed the deletion, so the nodes no longer expect it.
                 if age > RETIREMENT_DELAY_SECONDS:

@@ -11,6 +11,7 @@ from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.arrays.pins import PIN_PREFIX, acquire_pin, release_pin
 from shardwire.backup import messages
 from shardwire.backup.copies import count_required_copies
+from shardwire.backup.deficits import record_copy_count
 from shardwire.backup.directory import describe_backup
 from shardwire.backup.health import check_files
 from shardwire.backup.inventory import (
@@ -134,6 +135,7 @@ class _Creation:
         context = self._context
         members = [member for member in context.membership.list_members() if member.node in nodes]
         required = count_required_copies(members, record.version.replicas)
+        await record_copy_count(context, self._request.array, required, record.version.replicas)
         health = await check_files(
             context, backup_id, record, nodes, Check.HEADER, required, adds_copies=True
         )

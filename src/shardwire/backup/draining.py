@@ -6,6 +6,7 @@ from functools import partial
 from shardwire.arrays.messages import LEASE_TTL_SECONDS
 from shardwire.backup import messages
 from shardwire.backup.copies import count_copies, count_required_copies
+from shardwire.backup.deficits import record_copy_count
 from shardwire.backup.health import check_files
 from shardwire.backup.inventory import (
     BackupLocation,
@@ -82,6 +83,7 @@ async def _copy_backup(
     record = await read_record(context, location)
     members = [member for member in context.membership.list_members() if not member.is_draining]
     required = count_required_copies(members, record.version.replicas)
+    await record_copy_count(context, location.backup.name, required, record.version.replicas)
     health = await check_files(
         context,
         location.backup_id,

@@ -6,6 +6,7 @@ from contextlib import suppress
 from msgspec.structs import asdict
 
 from shardwire.arrays.tags import get_tag_name
+from shardwire.backup.deficits import list_deficient_arrays
 from shardwire.cluster.calls import get_peer_caller
 from shardwire.cluster.domains import map_domains
 from shardwire.cluster.fan_out import collect_answers
@@ -77,12 +78,14 @@ async def collect_status_and_losses(
     if suspect_nodes := suspect_nodes - checking_bytes.keys():
         groups = list_groups(suspect_nodes)
         snapshot = await get_snapshot_reader(context.catalog, groups).read_snapshot()
-    losses, key_digests = await asyncio.gather(
+    losses, key_digests, backup_names = await asyncio.gather(
         count_losses(context, snapshot, silent_nodes),
         list_deficient_keys(context, snapshot, [member.node for member in members], silent_nodes),
+        list_deficient_arrays(context, members),
     )
     shard_bytes = measure_under_replicated_bytes(snapshot, missing_bytes, map_domains(members))
-    unsized_count = len(key_digests) + sum(member.lacks_backup_files for member in members)
+    unsized_count = len(key_digests) + len(backup_names)
+    unsized_count += sum(member.lacks_backup_files for member in members)
     status = ClusterStatus(
         cluster=context.config.cluster,
         nodes=nodes,

@@ -146,6 +146,8 @@ class ControlClient:
         if not addresses:
             raise InvalidRequestError("addresses must name at least one node")
         self._seeds = self._addresses = tuple(dict.fromkeys(addresses))
+        # See AddressList.failed_addresses.
+        self._fallback_addresses: Sequence[NodeAddress] = ()
 
     def close(self) -> None:
         self._idle.close()
@@ -220,9 +222,9 @@ class ControlClient:
         )
         with suppress(ShardwireError):
             content = self._attempt_call(self._address, call)
-            members = protocol.decode_json(content, endpoint.response_type).addresses
-            unique = {(item.host, item.control_port): item for item in (*members, *self._seeds)}
-            self._addresses = tuple(unique.values())
+            listing = protocol.decode_json(content, endpoint.response_type)
+            self._addresses = _merge_addresses(listing.addresses, self._seeds)
+            self._fallback_addresses = listing.failed_addresses
             self._discovery_time = now + _DISCOVERY_INTERVAL_SECONDS
 
     def _retry_call(self, call: _Call) -> bytes:
@@ -272,6 +274,8 @@ class ControlClient:
                 if isinstance(refusal, NodeUnreachableError):
                     self._record_refusal(address, call, refusal)
                 failed.add(address)
+                if error.__cause__ is not None and failed.issuperset(self._addresses):
+                    self._addresses = _merge_addresses(self._fallback_addresses, self._addresses)
                 call.has_tried_all_nodes |= failed.issuperset(self._addresses)
                 if failed.issuperset(self._addresses) or isinstance(error, OverloadedError):
                     failed = {address}
@@ -459,3 +463,8 @@ class DelegatedControlClient:
 
     def close(self) -> None:
         self._client.close()
+
+
+def _merge_addresses(*lists: Sequence[NodeAddress]) -> tuple[NodeAddress, ...]:
+    """Of the addresses with one host and port, keep the last."""
+    return tuple({(a.host, a.control_port): a for each in lists for a in each}.values())

@@ -89,6 +89,8 @@ class TokenMessage(Struct, frozen=True):
 
 class AddressList(Struct, frozen=True):
     addresses: list[NodeAddress]
+    # Members that are reported as failed. They may have returned when the others fail.
+    failed_addresses: list[NodeAddress] = []
 
 
 # A user's first call on a data connection.

@@ -26,8 +26,12 @@ def add_peers(peers: dict[Path, ClusterDescription], change: AuthorityChange | N
     for directory, peer in peers.items():
         paths = list_node_configs(directory)
         kept_ids = [_find_kept_id(path, peer, change) for path in paths]
-        # An ID that derived from the CA would revive the grants of an earlier trust in it.
-        peer_id = next((each for each in kept_ids if each is not None), generate_id())
+        # If some nodes lack the entry, the others may have been removed before the trust ended.
+        # Their ID would revive its grants, as would one that derived from the CA.
+        is_trusted = change == "rotated" or None not in kept_ids
+        peer_id = next(
+            (each for each in kept_ids if is_trusted and each is not None), generate_id()
+        )
         updates += [
             (path, _build_config(path, index, peer, peer_id, change), peer)
             for index, path in enumerate(paths)
