@@ -4,6 +4,7 @@ import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import shardwire
 from tests.polling import wait_until
@@ -133,3 +134,37 @@ def test_refresh_keeps_its_nodes_once_the_other_array_has_lost_its_name(platform
 
     assert status.row_count == 150_000
     assert list_first_nodes(lab, "other") == expected_nodes
+
+
+def test_changes_during_a_rack_outage_neither_wait_for_the_rack_nor_end_the_colocation():
+    """OS2, OS3."""
+    preload = ["tests.transfer.long_restart_wait"]
+    with shardwire.LocalPlatform({"source": 1, "lab": 4}, preload=preload) as platform:
+        nodes = [platform.get_node("lab", index) for index in range(4)]
+        for index, node in enumerate(nodes):
+            node.kill()
+            node.config = replace(node.config, failure_domain=f"rack-{index // 2}")
+            node.start()
+        source, lab = platform.connect("source"), platform.connect("lab")
+        source.write("events", {"key": np.arange(100_000), "value": np.zeros(100_000, np.int64)})
+        pull_events(lab, "base", partition_count=8)
+        for name in ("updated", "refreshed"):
+            pull_events(lab, name, colocate_with="base")
+        expected_nodes = list_first_nodes(lab, "base")
+
+        def has_live_copies(name):
+            return all(sorted(each.nodes) == [0, 1] for each in lab.list_partitions(name))
+
+        for node in nodes[2:]:
+            node.kill()
+        wait_until(lambda: all(map(has_live_copies, ["base", "updated", "refreshed"])), 60)
+        lab.update("updated", {"value": "1"}, where="key % 1000 = 0")
+        lab.refresh("refreshed").wait(30)
+        options = {"partition_by": ["key"], "colocate_with": "base"}
+        lab.pull("source", "events", name="pulled", **options).wait(30)
+        for node in nodes[2:]:
+            node.start()
+
+        wait_until(lambda: is_colocated(lab, ["base", "updated", "refreshed", "pulled"]), 60)
+        assert list_first_nodes(lab, "base") == expected_nodes
+        assert set(expected_nodes) == {0, 1, 2, 3}

@@ -129,7 +129,7 @@ class TargetChooser:
     def choose_successor(self, request: DeficitRequest, move: PartitionMove) -> int | None:
         """Return the node for all rows of a partition, if they fit."""
         shard, live_nodes = request.shard, [member.node for member in self._candidates]
-        absent_nodes = request.excluded_nodes & {shard.node}
+        absent_nodes = [shard.node] if move.has_lost_owner else []
         if select_retained_holders(absent_nodes, live_nodes, request.replicas, self._members):
             return None
         nodes = [

@@ -131,6 +131,8 @@ def _plan_partial_assembly(
 def _choose_owner(attempt: Attempt, holdings: Holdings, index: int, holder: int) -> int:
     """Repair later gathers the rows of a partition on its owner."""
     record, lost_nodes = attempt.record, holdings.silent_nodes & holdings.unusable_nodes
+    if record.replicas > 1 and record.partitioning and index in record.partitioning.absent_owners:
+        return record.partitioning.absent_owners[index]
     if (owner := record.output_parts[index].node) not in lost_nodes:
         return owner
     if record.replicas == 1 or not (record.shuffle and record.shuffle.order.partition_indices):

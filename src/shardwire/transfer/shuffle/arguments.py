@@ -2,6 +2,8 @@
 
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from shardwire.arrays.access import authorize_array, load_current_version
 from shardwire.arrays.ordering import get_partitioning
 from shardwire.arrays.records import load_array
@@ -12,7 +14,7 @@ from shardwire.model.schema import deserialize_schema
 from shardwire.reordering import RowOrder, resolve_partition_by, resolve_sort_by
 from shardwire.rpc.endpoint import Caller
 from shardwire.transfer.messages import SliceSpec, SortBy
-from shardwire.transfer.shuffle.colocation import fetch_partition_nodes
+from shardwire.transfer.shuffle.colocation import fetch_partitioning
 from shardwire.transfer.shuffle.messages import Partitioning
 
 _PARTITIONS_PER_NODE = 4
@@ -86,13 +88,11 @@ async def resolve_partitioning(
                 f"partition_count={spec.partition_count}, but colocate_with={name!r} has "
                 f"{len(owners)} partitions"
             )
-        nodes = await fetch_partition_nodes(context, other)
-        return Partitioning(len(nodes), nodes, colocation_id=other.ordering.colocation_id)
+        return await fetch_partitioning(context, other)
     # Other arrays may be colocated with the one that a refresh replaces.
     version = (await load_array(context.catalog, spec.name)).version if is_refresh else None
     found = get_partitioning(version) if version else None
     if version and found and spec.partition_count in (None, len(found[1])):
-        nodes = await fetch_partition_nodes(context, version)
-        return Partitioning(len(nodes), nodes, True, version.ordering.colocation_id)
+        return replace(await fetch_partitioning(context, version), may_reassign=True)
     default_count = choose_partition_count(len(context.membership.list_members()))
     return Partitioning(spec.partition_count or default_count)

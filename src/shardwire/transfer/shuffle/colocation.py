@@ -4,21 +4,47 @@ import asyncio
 from collections import Counter
 from contextlib import suppress
 
+from shardwire.cluster.placement import choose_partition_node, is_writable
 from shardwire.concurrency.thread_pool import ThreadPool
 from shardwire.context import ControlContext, WorkerContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.jobs import Lease, run_job
 from shardwire.manifest.storage import load_manifest
 from shardwire.model.metadata import Shard, Version
-from shardwire.transfer.shuffle.messages import LOCATE_PARTITIONS, PartitionNodes, PartitionShards
+from shardwire.transfer.shuffle.messages import (
+    LOCATE_PARTITIONS,
+    Partitioning,
+    PartitionNodes,
+    PartitionShards,
+)
 
 _THREAD_COUNT = 16
 # A pull must be accepted even while a holder of the manifests is silent.
 _TIMEOUT_SECONDS = 1.5
 
 
-async def fetch_partition_nodes(context: ControlContext, version: Version) -> PartitionNodes:
+async def fetch_partitioning(context: ControlContext, version: Version) -> Partitioning:
+    """Return the partitioning of a pull that is colocated with `version`."""
     groups = tuple(version.shards[indices] for indices in version.list_published_shards())
+    members = context.membership.list_members()
+    dead_nodes = {m.node for m in members if not m.is_alive and not m.is_draining}
+    absent_owners = {
+        index: shard.node
+        for index, (shard, *_) in enumerate(groups)
+        # Repair has replaced its copies, so it is not just restarting.
+        if shard.node in dead_nodes and (shard.copy_count > version.replicas or shard.lacks_owner)
+    }
+    nodes = list(await _fetch_nodes(context, version, groups))
+    if live_nodes := [member.node for member in members if is_writable(member)]:
+        for index in absent_owners:
+            nodes[index] = (choose_partition_node(index, live_nodes, nodes[index]),)
+    colocation_id = version.ordering.colocation_id
+    return Partitioning(len(nodes), tuple(nodes), False, colocation_id, absent_owners)
+
+
+async def _fetch_nodes(
+    context: ControlContext, version: Version, groups: tuple[tuple[Shard, ...], ...]
+) -> PartitionNodes:
     with suppress(DataUnavailableError, TimeoutError):
         async with asyncio.timeout(_TIMEOUT_SECONDS * context.config.poll_interval_scale):
             request = PartitionShards(groups, version.replicas, bool(version.pending_transfer))

@@ -34,6 +34,8 @@ class Partitioning(Struct, frozen=True):
     may_reassign: bool = False
     # Ordering.colocation_id of the array that has `nodes`.
     colocation_id: str = ""
+    # By partition, its owner in a failure domain that is down. Repair returns the rows to it.
+    absent_owners: dict[int, int] = {}
 
 
 class ShufflePlan(Struct, frozen=True, kw_only=True):
