@@ -55,7 +55,7 @@ MAX_PARTITION_COUNT = 1024
 # Of one array.
 MAX_TAG_COUNT = 1024
 # A rename is one catalog transaction, in which each tag takes four writes.
-MAX_RENAMED_TAG_COUNT = 24
+MAX_RENAMED_BYTES = 1_390_000
 MAX_TAG_TTL_SECONDS = 10**10
 
 MAX_TOKENS_PER_USER = 64

@@ -8,7 +8,6 @@ import pytest
 
 import shardwire
 from shardwire import ArrayExistsError, ArrayNotFoundError, InvalidRequestError
-from shardwire.limits import MAX_RENAMED_TAG_COUNT
 from tests.arrays.helpers import build_table, read_table, wait_until_collected
 from tests.polling import wait_until
 
@@ -183,28 +182,37 @@ def test_backups_stay_with_the_name(lab, array_name, new_name):
     assert read_table(lab, array_name) == read_table(lab, new_name) == TABLE
 
 
-@pytest.mark.xfail(reason="CT1: a rename moves at most 24 tags", raises=InvalidRequestError)
-def test_array_with_many_tags_can_be_renamed(lab, array_name, new_name):
-    lab.write(array_name, TABLE)
-    for index in range(25):
-        lab.create_tag(array_name, f"t{index}")
-    lab.rename(array_name, new_name)
-    assert len(lab.list_tags(new_name)) == 25
+@pytest.mark.parametrize("catalog", ["sqlite", "etcd"])
+def test_array_with_many_tags_can_be_renamed(catalog):
+    """CT1. The tags alone exceed the 128 operations of a plain etcd transaction."""
+    with shardwire.LocalPlatform({"lab": 2}, catalog=catalog) as platform:
+        lab, versions = platform.connect("lab"), {}
+        for index in range(130):
+            if index % 8 == 0:
+                lab.write("events", {"x": [index]}, mode="replace")
+            versions[f"t{index}"] = lab.create_tag("events", f"t{index}")
+
+        lab.rename("events", "renamed")
+
+        wait_until_collected(lab, "events", versions["t0"])
+        assert {tag.name: tag.version for tag in lab.list_tags("renamed")} == versions
+        for index in range(0, 130, 16):
+            assert read_table(lab, "renamed", version=f"t{index}")["x"].to_pylist() == [index]
+        lab.write("events", TABLE)
+        assert lab.list_tags("events") == []
 
 
 def test_tags_move_with_the_array_and_stay_on_a_replaced_one(lab, array_name, new_name):
     lab.write(new_name, {"x": [-1]})
     lab.create_tag(new_name, "replaced")
     versions = {}
-    for index in range(MAX_RENAMED_TAG_COUNT):
+    for index in range(40):
         # The wide schema is stored apart from the version record.
         columns = {f"column_{number}": [0] for number in range(100)}
         lab.write(array_name, {"x": [index], **columns}, mode="replace")
         versions[f"t{index}"] = lab.create_tag(array_name, f"t{index}")
     lab.write(array_name, {"x": [0], **columns}, mode="append")
     lab.create_tag(array_name, "replaced")
-    with pytest.raises(InvalidRequestError, match=f"limit of {MAX_RENAMED_TAG_COUNT}"):
-        lab.rename(array_name, new_name, replace=True)
     lab.delete_tag(array_name, "t0")
     with pytest.raises(ArrayExistsError, match="both have the tags 'replaced'"):
         lab.rename(array_name, new_name, replace=True)
@@ -216,7 +224,7 @@ def test_tags_move_with_the_array_and_stay_on_a_replaced_one(lab, array_name, ne
     tags = {tag.name: tag.version for tag in lab.list_tags(new_name)}
     assert read_table(lab, new_name, version=tags.pop("replaced"))["x"].to_pylist() == [-1]
     assert tags == versions
-    for index in range(1, MAX_RENAMED_TAG_COUNT):
+    for index in range(1, 40):
         assert read_table(lab, new_name, version=tags[f"t{index}"])["x"].to_pylist() == [index]
     lab.write(array_name, TABLE)
     assert lab.list_tags(array_name) == []

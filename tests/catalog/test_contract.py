@@ -104,6 +104,24 @@ async def test_limits_are_the_same_on_both_backends(catalog):
         await catalog.transact({}, {"a": bytes(MAX_TRANSACTION_BYTES + 1)})
 
 
+async def test_many_writes_with_few_comparisons_are_atomic(catalog):
+    puts = {f"many/{index:05}": b"%d" % index for index in range(10_000)}
+    expected = {f"absent/{index}": 0 for index in range(32)}
+    revision = await catalog.transact({}, {"deleted": b""})
+
+    assert not await catalog.transact({"deleted": 0}, puts, ["deleted"])
+    assert (await catalog.get("deleted")).revision == revision
+    assert await catalog.list_prefix("many/") == []
+    revision = await catalog.transact(expected, puts, ["deleted"])
+
+    entries = await catalog.list_prefix("many/")
+    assert {entry.key: entry.value for entry in entries} == puts
+    assert {entry.revision for entry in entries} == {revision}
+    assert await catalog.get("deleted") is None
+    with pytest.raises(InvalidRequestError, match="write count"):
+        await catalog.transact(expected | {"extra": 0}, puts)
+
+
 async def test_merged_transaction_requires_the_comparisons_of_both(catalog):
     revision = await catalog.transact({}, {"a": b""})
     current = Transaction({"a": revision}, {"b": b""})

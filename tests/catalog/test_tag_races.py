@@ -5,7 +5,7 @@ import pytest
 from shardwire.arrays import records, tags
 from shardwire.arrays.pins import Pin, build_release_pin, save_pin
 from shardwire.arrays.version_messages import CreateTagRequest, RenameRequest
-from shardwire.arrays.version_service import _build_rename, _build_tag_creation
+from shardwire.arrays.version_service import _build_rename, _build_tag_creation, _build_tag_deletion
 from shardwire.errors import ArrayNotFoundError
 from tests.catalog.test_record_races import (
     ManualExpiry,
@@ -45,6 +45,23 @@ async def test_drop_and_rename_fail_after_a_tag_that_they_did_not_see(catalog):
 
     assert not await catalog.commit(drop)
     assert not await catalog.commit(rename)
+
+
+@pytest.mark.parametrize("change", ["deletion", "expiry", "relocation", "none"])
+async def test_rename_fails_after_a_change_of_a_tag_that_it_moves(catalog, change):
+    request = CreateTagRequest("events", INTENT_ID, "kept", ttl=100)
+    assert await catalog.commit(await build_transaction(catalog, _build_tag_creation, request))
+    await publish_version(catalog, NEW_ID)
+    rename = await build_rename(catalog, "events", "renamed")
+    if change == "deletion":
+        assert await catalog.commit(await build_transaction(catalog, _build_tag_deletion, request))
+    elif change == "expiry":
+        await ManualExpiry(catalog).advance_time(200)
+    elif change == "relocation":
+        loaded = await records.load_version(catalog, "events", OLD_ID)
+        assert await catalog.commit(records.build_relocate(*loaded))
+
+    assert bool(await catalog.commit(rename)) == (change == "none")
 
 
 @pytest.mark.parametrize("is_tag_first", [True, False])

@@ -6,7 +6,8 @@ tag-fences/NAME      rewritten with each new tag of the array
 Invariants:
 - A tag is a pin, so expiry, collection, repair and recovery need no rule of their own for it.
 - Only an existing array has tags. A new tag compares the array's pointer and rewrites its fence. A
-  drop or rename compares that fence, so it has seen every tag.
+  drop or rename compares that fence, so it has seen every tag. A rename also compares the array's
+  stamp, so none of them has been deleted or relocated.
 - A tag has all blocks of its version. It never takes a record that collection may have pruned.
 - Unlike other pin IDs, a tag's is reused. Intents order the requests, so tombstones do not apply.
 """
@@ -19,11 +20,12 @@ from shardwire.arrays.pins import PIN_PREFIX, Pin
 from shardwire.arrays.records import get_array_key
 from shardwire.catalog import Catalog, Transaction, decode_record, encode_record
 from shardwire.catalog.backend import ABSENT, KeyRange, get_prefix_stop
+from shardwire.catalog.version_index import STAMP_FLOOR_KEY, STAMP_PREFIX
+from shardwire.catalog.version_index import TAG_PREFIX as TAG_PREFIX
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import MAX_TAG_COUNT, check_limit, validate_name
 
-_PIN_ID_PREFIX = "tag/"
-TAG_PREFIX = PIN_PREFIX + _PIN_ID_PREFIX
+_PIN_ID_PREFIX = TAG_PREFIX.removeprefix(PIN_PREFIX)
 _FENCE_PREFIX = "tag-fences/"
 _VERSION_ID_PATTERN = re.compile(r"[0-9a-f]{32}(\+[0-9a-f]{32})?")
 _MAX_NAMED_TAG_COUNT = 20
@@ -51,9 +53,10 @@ class TagSet(NamedTuple):
 
     def build_removal(self) -> Transaction:
         """Delete all tags and the fence, for a transaction that removes the array's name."""
-        expected = {PIN_PREFIX + pin.id: revision for pin, revision in self.tags.values()}
-        expected[_FENCE_PREFIX + self.array] = self.fence_revision
-        return Transaction(expected, deletes=[key for key, value in expected.items() if value])
+        fence_key = _FENCE_PREFIX + self.array
+        keys = [PIN_PREFIX + tag.pin.id for tag in self.tags.values()]
+        keys += [fence_key] if self.fence_revision else []
+        return Transaction({fence_key: self.fence_revision}, deletes=keys)
 
 
 def is_version_id(version_name: str) -> bool:
@@ -101,6 +104,13 @@ async def load_tags(catalog: Catalog, array: str) -> TagSet:
         for entry in entries
     }
     return TagSet(array, tags, fences[0].revision if fences else ABSENT, bool(pointers))
+
+
+async def load_stamp_fence(catalog: Catalog, array: str) -> Transaction:
+    """Return the comparisons under which no version record changes, and no tag is deleted."""
+    keys = STAMP_PREFIX + array, STAMP_FLOOR_KEY
+    revisions = (entry.revision if entry else ABSENT for entry in await catalog.get_many(keys))
+    return Transaction(dict(zip(keys, revisions, strict=True)))
 
 
 async def load_drop_fence(catalog: Catalog, array: str) -> Transaction:

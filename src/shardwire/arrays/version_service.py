@@ -21,6 +21,7 @@ from shardwire.arrays.pins import PIN_PREFIX, Pin, has_pruning_tombstone
 from shardwire.arrays.records import ArrayState
 from shardwire.arrays.version_records import decode_version, get_part_keys, move_version_record
 from shardwire.catalog import Catalog, Transaction, decode_record
+from shardwire.catalog.catalog import MAX_OPERATION_COUNT, measure_transaction
 from shardwire.catalog.version_index import DEFICIENT, build_entries
 from shardwire.context import ControlContext
 from shardwire.errors import (
@@ -29,7 +30,7 @@ from shardwire.errors import (
     ConflictError,
     InvalidRequestError,
 )
-from shardwire.limits import MAX_RENAMED_TAG_COUNT, check_limit, suggest_name
+from shardwire.limits import MAX_RENAMED_BYTES, check_limit, suggest_name
 from shardwire.model.metadata import Version, generate_id, get_original_id
 
 BuildTransaction = Callable[[Catalog, Mutation, ArrayState], Awaitable[tuple[Transaction, Receipt]]]
@@ -168,6 +169,9 @@ async def _build_rename(
     # Only the failure domains can tell whether the old name's entry was needed.
     transaction |= build_entries(new_name, [DEFICIENT])
     transaction |= await _build_tag_move(catalog, version, renamed)
+    transaction = records.limit_index_entries(transaction)
+    quantity = f"byte count of the catalog records of array {array!r} and its tagged versions"
+    check_limit(quantity, measure_transaction(transaction), MAX_RENAMED_BYTES)
     return transaction, _build_receipt(version)
 
 
@@ -185,31 +189,31 @@ def _rename_version(version: Version, new_name: str) -> Version:
 async def _build_tag_move(catalog: Catalog, current: Version, renamed: Version) -> Transaction:
     """Give the new name the array's tags, and a retired copy of each other tagged version."""
     array, new_name = current.array, renamed.array
+    fence = await tags.load_stamp_fence(catalog, array)
     moved = await tags.load_tags(catalog, array)
-    transaction = moved.build_removal()
     if not moved.tags:
-        return transaction
-    check_limit(f"tag count of the renamed array {array!r}", len(moved.tags), MAX_RENAMED_TAG_COUNT)
+        return moved.build_removal()
     existing = await tags.load_tags(catalog, new_name)
     if duplicates := sorted(moved.tags.keys() & existing.tags.keys()):
         raise ArrayExistsError(
             f"arrays {array!r} and {new_name!r} both have the tags {tags.format_tags(duplicates)}"
         )
-    new_ids = {current.id: renamed.id}
-    for version_id in {tag.pin.version_id for tag in moved.tags.values()} - {current.id}:
-        entry = await catalog.get(records.get_version_key(array, version_id))
-        if entry is None or (version := await decode_version(catalog, entry)) is None:
-            raise ConflictError(f"a tagged version of array {array!r} changed during the rename")
-        copy = _rename_version(version, new_name)
-        new_ids[version_id] = copy.id
-        record = {
-            records.get_version_key(new_name, copy.id): move_version_record(entry.value, copy)
-        }
-        transaction |= Transaction({entry.key: entry.revision}, record)
-        transaction |= records.build_mark_retired(new_name, copy.id)
-        transaction |= records.build_index_entries(copy, bool(get_part_keys(entry.value)), None)
+    new_ids, puts = {current.id: renamed.id}, dict[str, bytes]()
+    version_ids = {tag.pin.version_id for tag in moved.tags.values()} - {current.id}
+    keys = [records.get_version_key(array, version_id) for version_id in version_ids]
+    for start in range(0, len(keys), MAX_OPERATION_COUNT):
+        for entry in await catalog.get_many(keys[start : start + MAX_OPERATION_COUNT]):
+            if entry is None or (version := await decode_version(catalog, entry)) is None:
+                raise ConflictError(f"a tagged version of {array!r} changed during the rename")
+            copy = _rename_version(version, new_name)
+            new_ids[version.id] = copy.id
+            puts[records.get_version_key(new_name, copy.id)] = move_version_record(
+                entry.value, copy
+            )
+            puts |= records.build_mark_retired(new_name, copy.id).puts
+            puts |= records.build_index_entries(copy, bool(get_part_keys(entry.value)), None).puts
     pins = {
         name: tags.build_tag_pin(new_name, name, new_ids[pin.version_id], pin.ttl)
         for name, (pin, _) in moved.tags.items()
     }
-    return transaction | existing.build_addition(pins)
+    return fence | moved.build_removal() | Transaction(puts=puts) | existing.build_addition(pins)

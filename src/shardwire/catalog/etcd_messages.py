@@ -7,6 +7,9 @@ from msgspec import Struct, json
 from shardwire.catalog.backend import Entry, KeyRange, ReadResult, Transaction, build_count_entry
 
 TRANSACTION_PATH = "kv/txn"
+# etcd's default --max-txn-ops. It bounds the sum of the list lengths along each nested path.
+_MAX_OPERATION_COUNT = 128
+_NESTED_OPERATION_COUNT = 32
 
 
 class Header(Struct):
@@ -63,12 +66,21 @@ def encode_transaction(transaction: Transaction, read_on_failure: str) -> bytes:
         {"target": "MOD", "key": key.encode(), "mod_revision": revision}
         for key, revision in transaction.expected.items()
     ]
-    writes = [
+    writes: Sequence[object] = [
         {"request_put": {"key": key.encode(), "value": value}}
         for key, value in transaction.puts.items()
     ] + [{"request_delete_range": {"key": key.encode()}} for key in transaction.deletes]
+    if len(writes) > _MAX_OPERATION_COUNT:
+        writes = _nest_operations(_nest_operations(writes))
     failure = [_build_read(KeyRange(read_on_failure))]
     return json.encode({"compare": comparisons, "success": writes, "failure": failure})
+
+
+def _nest_operations(operations: Sequence[object]) -> list[object]:
+    return [
+        {"request_txn": {"success": operations[start : start + _NESTED_OPERATION_COUNT]}}
+        for start in range(0, len(operations), _NESTED_OPERATION_COUNT)
+    ]
 
 
 def _build_read(key_range: KeyRange) -> object:

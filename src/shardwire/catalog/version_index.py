@@ -2,7 +2,7 @@
 
 .version-index/GROUP/NAME   array NAME may have a version in GROUP
 .version-index-epoch        the epoch in which the index is complete
-.version-stamps/NAME        written by a drop, and when a record or an index entry of NAME changes
+.version-stamps/NAME        written by a drop, a change of a record, and a deleted entry or tag
 .version-stamp-floor        the highest revision of a deleted stamp
 
 Invariants:
@@ -24,6 +24,7 @@ from shardwire.catalog.backend import INTERNAL_PREFIX, Transaction
 
 ARRAY_PREFIX = "arrays/"
 VERSION_PREFIX = "versions/"
+TAG_PREFIX = "pins/tag/"
 INDEX_PREFIX = INTERNAL_PREFIX + "version-index/"
 INDEX_EPOCH_KEY = INTERNAL_PREFIX + "version-index-epoch"
 STAMP_PREFIX = INTERNAL_PREFIX + "version-stamps/"
@@ -58,6 +59,7 @@ def build_stamps(transaction: Transaction) -> dict[str, bytes]:
     names = [get_array_name(key) for key in keys if key.startswith(VERSION_PREFIX)]
     prefixes = INDEX_PREFIX, ARRAY_PREFIX
     names += [key.rpartition("/")[2] for key in transaction.deletes if key.startswith(prefixes)]
+    names += [key.split("/")[2] for key in transaction.deletes if key.startswith(TAG_PREFIX)]
     return {STAMP_PREFIX + name: b"" for name in names}
 
 
