@@ -37,8 +37,8 @@ SQL casts in `expressions/rounding.py` round by design, and import the parser, s
 - **Dask** refuses floats from 2^53 on for an integer column. The float converts exactly, but pandas may
   have rounded the integer when it met a null.
 
-DuckDB saves a duration as Parquet's `INTERVAL`, which Arrow reads as 12 bytes. The reader decodes a
-top-level one for a duration column, and refuses months. A nested one is still refused.
+DuckDB saves a duration as Parquet's `INTERVAL`, which Arrow reads as 12 bytes. The reader decodes it
+for a column with durations, and refuses months.
 
 ## What failed
 

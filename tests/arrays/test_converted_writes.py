@@ -297,6 +297,76 @@ def test_rows_that_an_engine_saved_return_to_their_array(
     assert client.read(array_name).read_all().to_pylist() == 2 * table.to_pylist()
 
 
+def check_return(client, name, path, values):
+    """Upsert and append the file, which has the rows of the array."""
+    assert run_main("upsert", name, path, "--on", "id") == 0
+    assert run_main("load", name, path, "--mode", "append") == 0
+    assert read_column(client, name) == 2 * values
+
+
+BYTES = [b"a,b", b"a\0\xff", b"it'", b"'\"\\", b"\t\r\n", b"b''", None, b"abc", b"\xc3\xa9 "]
+
+
+@pytest.mark.parametrize("engine", ["pandas", "duckdb"])
+@pytest.mark.parametrize("data_type", [pa.binary(), pa.binary_view(), pa.binary(3)], ids=str)
+def test_bytes_return_from_csv(client, array_name, tmp_path, engine, data_type):
+    values = BYTES if data_type == pa.binary(3) else [*BYTES, rb"\x41", bytes(range(256)), b""]
+    client.write(array_name, {"id": range(len(values)), "value": pa.array(values, data_type)})
+    save_rows(engine, client.read(array_name), path := tmp_path / "rows.csv")
+
+    check_return(client, array_name, path, values)
+
+
+def test_exported_bytes_and_text_are_not_unescaped(client, array_name, tmp_path):
+    values = [rb"\x41", b"b'a'"]
+    texts = [each.decode() for each in values]
+    client.write(array_name, {"id": [0, 1], "value": values, "text": texts})
+    path = tmp_path / "rows.csv"
+    assert run_main("export", array_name, path) == 0
+    check_return(client, array_name, path, values)
+
+    client.write(array_name, {"id": [0, 1], "value": values, "text": texts}, mode="replace")
+    save_rows("pandas", client.read(array_name), path)
+    check_return(client, array_name, path, values)
+    assert client.read(array_name).read_all()["text"].to_pylist() == 2 * texts
+
+
+def test_local_mean_time_returns_from_pandas_csv(client, array_name, tmp_path):
+    values = pa.array([datetime(1850, 1, 1, tzinfo=UTC)], pa.timestamp("us", "America/New_York"))
+    client.write(array_name, {"id": [0], "value": values})
+    save_rows("pandas", client.read(array_name), path := tmp_path / "rows.csv")
+
+    assert "-04:56:02" in path.read_text()
+    check_return(client, array_name, path, values.to_pylist())
+
+
+def test_nested_durations_return_from_duckdb_parquet(client, array_name, tmp_path):
+    step, fields = timedelta(hours=25, milliseconds=1), {"bytes": pa.binary(12)}
+    fields["steps"] = pa.map_(pa.string(), pa.list_(pa.duration("us")))
+    rows = [None, {"bytes": 12 * b"a", "steps": [("a", [step, None]), ("b", [])]}]
+    values = pa.array(rows, pa.struct(fields))
+    client.write(array_name, {"id": [0, 1], "lists": [[[1]], []], "value": values})
+    save_rows("duckdb", client.read(array_name), path := tmp_path / "rows.parquet")
+
+    check_return(client, array_name, path, rows)
+
+
+@pytest.mark.parametrize(
+    "cast",
+    [
+        "::FLOAT[]",
+        pytest.param("", marks=pytest.mark.xfail(strict=True, reason="RT2: the file is malformed")),
+    ],
+)
+def test_null_vectors_return_from_duckdb_parquet(client, array_name, tmp_path, cast):
+    rows = [[1.0, 2.0], None, [3.0, 4.0]]
+    client.write(array_name, {"id": range(3), "value": pa.array(rows, pa.list_(pa.float32(), 2))})
+    relation = duckdb.from_arrow(client.read(array_name).read_all())
+    relation.select(f"id, value{cast} AS value").write_parquet(str(path := tmp_path / "a.parquet"))
+
+    check_return(client, array_name, path, rows)
+
+
 @pytest.mark.parametrize("engine", ["pandas", "duckdb"])
 @pytest.mark.parametrize("step", [timedelta(days=1), timedelta(hours=25, microseconds=10)], ids=str)
 def test_durations_return_from_csv(client, array_name, tmp_path, capsys, engine, step):

@@ -24,6 +24,7 @@ from shardwire.files.csv_chunks import CsvSplitter
 from shardwire.files.csv_types import choose_type, normalize_numbers
 from shardwire.files.csv_warnings import warn_about_column, warn_about_header
 from shardwire.files.durations import parse_durations
+from shardwire.files.escaped_bytes import is_binary_type, unescape_bytes
 from shardwire.files.formats import CsvOptions, InferenceError
 from shardwire.files.implicit_columns import are_row_labels_keys
 from shardwire.files.time_parser import TimeParser, is_timestamp_or_date
@@ -172,7 +173,11 @@ class CsvFile:
             (name, types[name] if name in types else self._infer_type(index))
             for index, name in enumerate(names)
         )
-        batches = self._convert_batches(schema, inferred_names)
+        # Export quotes its header, and writes bytes as they are.
+        escaped_names = {f.name for f in schema if is_binary_type(f.type)} & {*(columns or names)}
+        if escaped_names and (not array_schema or next(self._split_file(), b"").startswith(b'"')):
+            escaped_names = set()
+        batches = self._convert_batches(schema, inferred_names, escaped_names)
         schema = pa.schema(field for field in schema if field.name not in omitted_types)
         return schema, prefetch_items(batches, _PREFETCHED_BATCH_COUNT)
 
@@ -249,10 +254,11 @@ class CsvFile:
                 )
 
     def _convert_batches(
-        self, schema: pa.Schema, inferred_names: Collection[str]
+        self, schema: pa.Schema, inferred_names: Collection[str], escaped_names: Collection[str]
     ) -> Iterator[pa.RecordBatch]:
         options = self._build_convert_options(
             {each.name: _get_parsed_type(each.type) for each in schema}
+            | dict.fromkeys(escaped_names, pa.binary())
         )
         checker, empty_row_count = CsvChecker(schema, inferred_names, self._options), 0
 
@@ -277,6 +283,8 @@ class CsvFile:
                 if not match or schema[int(match[1])].name not in count_names:
                     raise
                 batch = self._parse_chunk(chunk, text_options)
+            for index in map(schema.get_field_index, escaped_names):
+                batch = batch.set_column(index, batch.field(index), unescape_bytes(batch[index]))
             columns = [self._convert_column(batch, *each) for each in enumerate(schema.types)]
             batch = pa.RecordBatch.from_arrays(columns, schema=schema)
             if checker.needs_check(chunk, batch):
@@ -307,7 +315,7 @@ class CsvFile:
                 return self._time_parser.parse_times(batch[index], target)
             if pa.types.is_duration(target):
                 return parse_durations(batch[index], target)
-            if pa.types.is_time(target):
+            if pa.types.is_time(target) or is_binary_type(target):
                 return convert_exactly(batch[index], pa.field(self._names[index], target))
             if isinstance(target, pa.UuidType):
                 return parse_uuids(batch[index])

@@ -1,10 +1,13 @@
 """Reads durations as export, pandas and DuckDB write them to files."""
 
+from collections.abc import Iterator, Mapping
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from shardwire.model.conversion import convert_or_null
+from shardwire.model.leaves import map_leaves
 
 # Such as `-1 days +23:59:59.5`, `2 days` or `-25:00:00`. These digit counts cannot overflow.
 _DURATION_PATTERN = (
@@ -38,14 +41,23 @@ def parse_durations(texts: pa.Array, target: pa.DataType) -> pa.Array:
     return durations
 
 
-def convert_intervals(batch: pa.RecordBatch, names: set[str]) -> pa.RecordBatch:
-    """Make durations of Parquet's INTERVAL, which Arrow reads as bytes. A month has no length."""
-    for name in names.intersection(batch.schema.names):
-        values, is_null = batch[name], batch[name].is_null().to_numpy(zero_copy_only=False)
-        parts = np.frombuffer(values.buffers()[1], "<u4", 3 * len(values), 12 * values.offset)
-        months, days, milliseconds = parts.reshape(-1, 3).T.astype(np.int64)
-        if counts := months[(months != 0) & ~is_null].tolist():
-            raise ValueError(f"column {name!r} has an interval of {counts[0]} months")
-        durations = pa.array(86_400_000 * days + milliseconds, pa.duration("ms"), mask=is_null)
-        batch = batch.set_column(batch.schema.get_field_index(name), name, durations)
+def convert_intervals(batch: pa.RecordBatch, intervals: Mapping[str, list[bool]]) -> pa.RecordBatch:
+    """`intervals` tells, by column, which leaves are Parquet's INTERVAL."""
+    for name in intervals.keys() & batch.schema.names:
+        column = _convert_column(batch[name], name, iter(intervals[name]))
+        batch = batch.set_column(batch.schema.get_field_index(name), name, column)
     return batch
+
+
+def _convert_column(column: pa.Array, name: str, flags: Iterator[bool]) -> pa.Array:
+    return map_leaves(lambda leaf: _convert_leaf(leaf, name) if next(flags) else leaf, column)
+
+
+def _convert_leaf(values: pa.Array, name: str) -> pa.Array:
+    """Arrow reads an INTERVAL as bytes. A month has no length."""
+    is_null = values.is_null().to_numpy(zero_copy_only=False)
+    parts = np.frombuffer(values.buffers()[1] or b"", "<u4", 3 * len(values), 12 * values.offset)
+    months, days, milliseconds = parts.reshape(-1, 3).T.astype(np.int64)
+    if counts := months[(months != 0) & ~is_null].tolist():
+        raise ValueError(f"column {name!r} has an interval of {counts[0]} months")
+    return pa.array(86_400_000 * days + milliseconds, pa.duration("ms"), mask=is_null)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import islice
 from pathlib import Path
 
 import pyarrow as pa
@@ -13,6 +14,7 @@ from shardwire.errors import InvalidRequestError
 from shardwire.files.arrow_reader import open_arrow
 from shardwire.files.formats import DELIMITERS, CsvOptions, FileFormat
 from shardwire.files.parquet_reader import open_parquet, sample_column
+from shardwire.model.leaves import has_nested_type, list_leaf_types, map_leaf_types
 from shardwire.model.schema import is_vector_type, replace_json_types
 
 # Consecutive rows of one file. An open part decodes a bounded number of batches in advance.
@@ -66,16 +68,25 @@ class InputFile:
         self, schema: pa.Schema, parts: Iterable[Part], array_schema: pa.Schema
     ) -> tuple[pa.Schema, Iterable[Part]]:
         """DuckDB saves a duration as an INTERVAL."""
-        names = {field.name for field in array_schema if pa.types.is_duration(field.type)}
-        columns = pq.read_metadata(self.path).schema if names else ()
-        names &= {column.path for column in columns if column.converted_type == "INTERVAL"}
+        names = {
+            field.name for field in array_schema if has_nested_type(field.type, pa.DurationType)
+        }
         if not names:
+            return schema, parts
+        flags = (each.converted_type == "INTERVAL" for each in pq.read_metadata(self.path).schema)
+        leaves = {f.name: list(islice(flags, len(list_leaf_types(f.type)))) for f in schema}
+        if not (intervals := {name: leaves[name] for name in names if any(leaves.get(name, ()))}):
             return schema, parts
         # It imports pyarrow.compute, which takes 60 ms.
         from shardwire.files.durations import convert_intervals
 
-        fields = (f.with_type(pa.duration("ms")) if f.name in names else f for f in schema)
-        converted = ((convert_intervals(batch, names) for batch in part) for part in parts)
+        def convert_field(field: pa.Field) -> pa.Field:
+            flags, duration = iter(intervals.get(field.name, ())), pa.duration("ms")
+            data_type = map_leaf_types(lambda t: duration if next(flags, False) else t, field.type)
+            return field.with_type(data_type)
+
+        fields = map(convert_field, schema)
+        converted = ((convert_intervals(batch, intervals) for batch in part) for part in parts)
         return pa.schema(fields, schema.metadata), converted
 
     def count_rows(self) -> int:

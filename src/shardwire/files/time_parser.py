@@ -20,7 +20,9 @@ from shardwire.errors import InvalidRequestError
 _EPOCH = datetime(1970, 1, 1)
 _UNIT_NANOSECONDS = {"day": 86_400 * 10**9, "s": 10**9, "ms": 10**6, "us": 1000, "ns": 1}
 _ISO_PATTERN = re.compile(
-    r"\d{4}-\d\d-\d\d(?:[T ]\d\d(?::\d\d(?::\d\d(?:\.(\d{1,9}))?)?)?(?:Z|[+-]\d\d(?::?\d\d)?)?)?"
+    r"\d{4}-\d\d-\d\d(?:[T ]\d\d(?::\d\d(?::\d\d(?:\.(\d{1,9}))?)?)?"
+    # The offset of a local mean time has seconds.
+    r"(?:Z|[+-]\d\d(?::?\d\d|:\d\d:\d\d)?)?)?"
 )
 _ISO_EXAMPLES = [f"2001-02-03{each}04:05:06"[:stop] for each in "T " for stop in (10, 13, 16, 19)]
 _DIRECTIVE_PATTERN = re.compile(r"%[-_0^#]?[EO]?(.?)")

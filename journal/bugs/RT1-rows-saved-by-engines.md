@@ -1,0 +1,22 @@
+# RT1, RT2: some rows that an engine had saved did not return to their array
+
+- **Found by** a model that read 100-odd column types through pandas, Polars and DuckDB, saved them as Parquet and
+  CSV, and appended and upserted each file.
+
+| Case | Symptom | Fix |
+|---|---|---|
+| Binary values in CSV | pandas writes `b'abc'` and DuckDB `\xFF`. That text was stored as the bytes, without an error. | A value that is entirely in one of these forms is decoded, if the column of the array is binary. Export writes bytes as they are, and quotes its header, so a file with a quoted header is not decoded. |
+| Local mean time in pandas' CSV | The offset `-04:56:02` was refused. | An offset may have seconds. |
+| Nested durations in DuckDB's Parquet | Refused as 12 bytes | `INTERVAL` is decoded at any depth. |
+
+- **Tests.** `test_bytes_return_from_csv` and those after it in `tests/arrays/test_converted_writes.py`.
+- **Cost.** One pattern match for each binary value of a CSV file, and a Python call for each escaped one.
+
+## What does not return
+
+- **RT2, open.** DuckDB 2.0 writes a null vector to Parquet with a repetition level for each element. Arrow's
+  reader refuses that file, and nothing is stored. Only another Parquet decoder could read it. Casting the column to a list
+  before saving avoids it. Test: `test_null_vectors_return_from_duckdb_parquet`, expected to fail.
+- **Nested values in CSV** are refused. Polars cannot write them, and pandas writes NumPy's rounded display.
+- **The engine changes the value.** pandas saves NaN as null, and in CSV also the empty string. Polars rounds the
+  offset of a local mean time to minutes.
