@@ -9,5 +9,7 @@
   limit, and at least 1 s. The second bound keeps a slow handshake from changing the class.
 - **Test:** `test_query_that_waited_before_it_reached_the_node_reports_overload`.
 - **Cost:** A query that is too slow by itself raises `OverloadedError` if a failover delayed it that much.
-- **Limit:** A query that is admitted promptly and then runs slowly because of other load still raises
-  `StatementTimeoutError`. That also aborts the profile, as it did once before the fix of BC3.
+- **Slowed after its admission:** The queue now measures for how long it is at its capacity. A statement that
+  times out after more than half of its time in that state also raises `OverloadedError`
+  (`test_timeout_on_a_full_node_is_an_overload`).
+- **Limit:** The queue sees only the commands that its own node admits, and not other programs on the host.

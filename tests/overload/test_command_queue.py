@@ -88,6 +88,29 @@ async def test_statements_that_time_out_count_as_long():
     assert count_running(request_turns(queue, 200)) <= 2 * LONG_COUNT
 
 
+@pytest.mark.parametrize(
+    ("other_count", "other_seconds", "expected_error"),
+    [(100, 6, OverloadedError), (100, 4, StatementTimeoutError), (3, 10, StatementTimeoutError)],
+)
+@run_in_loop
+async def test_timeout_on_a_full_node_is_an_overload(other_count, other_seconds, expected_error):
+    """BC4. The statement starts at once and runs for 10 s, partly beside the others."""
+    queue, clock = create_queue(), SimpleNamespace(now=time.monotonic())
+    clock.monotonic = lambda: clock.now
+
+    async def run_statement():
+        async with queue.admit_command("bob", ("query", "b"), clock.now, 10, None):
+            turns = request_turns(queue, other_count)
+            clock.now += other_seconds
+            for turn in reversed(turns):
+                queue.release_turn(turn)
+            clock.now += 10 - other_seconds
+            raise StatementTimeoutError("the statement exceeded timeout=10 s")
+
+    with patch.object(command_queue, "time", clock), pytest.raises(expected_error, match="=10 s"):
+        await run_statement()
+
+
 @pytest.mark.parametrize("options", [{"user": "bob"}, {"shape": "b"}, {"kind": "append"}])
 @run_in_loop
 async def test_long_commands_delay_no_other_flow(options):

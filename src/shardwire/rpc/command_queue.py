@@ -8,7 +8,8 @@ that have commands, and each user's part among their flows.
    Capacity that is left goes to the flow that uses the least of its share.
 2. Overdue commands are late in any order. Together they get only the part of the capacity for which
    the host has cores, so that a backlog in many flows leaves time for new commands.
-3. A command that cannot start before its deadline is refused, and has had no effect.
+3. A command that cannot start before its deadline is refused, and has had no effect. One that times
+   out after sharing a full node for most of its time gets the same error.
 
 An overload therefore lengthens a queue of commands that have cost nothing yet.
 journal/command-queue.md has the measurements.
@@ -104,6 +105,8 @@ class CommandQueue:
         self._flows: dict[str, dict[Shape, _Flow]] = {}
         self._waiting_flows: dict[_Flow, None] = {}
         self._load = 0.0
+        # The total time for which the load was at the capacity, and when that was last updated.
+        self._saturated_seconds = self._load_time = 0.0
         self._overdue_weights: dict[Turn, float] = {}
         # The recent Turn.core_seconds, by the hash of a user and shape.
         self._costs: MutableMapping[int, float] = LRUCache(_RETAINED_COST_COUNT)
@@ -121,6 +124,7 @@ class CommandQueue:
         arrival_time, timeout = time.monotonic(), timeout * (1 - _RESERVED_TIMEOUT_FRACTION)
         turn = self.request_turn(user, shape, start_time, arrival_time + timeout)
         turn.process_id = process_id
+        saturated_seconds = self._update_saturated_seconds()
         try:
             if len(turn.flow.waiters) > limits.MAX_QUEUED_COMMANDS:
                 _refuse_turn(turn.flow.waiters.get_oldest(), "before its queue was full")
@@ -131,9 +135,15 @@ class CommandQueue:
                 _refuse_turn(turn, f"within {timeout:.3g} s")
             turn.result()
             yield turn
-        except (StatementTimeoutError, asyncio.CancelledError):
+        except (StatementTimeoutError, asyncio.CancelledError) as error:
             # No worker reports the cost of a command that is stopped.
             turn.core_seconds = _CAPACITY_SECONDS * MAX_WEIGHT
+            saturated_seconds = self._update_saturated_seconds() - saturated_seconds
+            is_slowed = 2 * saturated_seconds > time.monotonic() - arrival_time
+            if is_slowed and isinstance(error, StatementTimeoutError):
+                raise OverloadedError(
+                    f"{error}, while other commands filled the node for {saturated_seconds:.3g} s"
+                ) from None
             raise
         finally:
             self.release_turn(turn)
@@ -160,6 +170,7 @@ class CommandQueue:
             flow.waiters.remove(turn)
         if turn.is_running:
             turn.is_running = False
+            self._update_saturated_seconds()
             self._load -= flow.running_count * flow.weight
             flow.running_count -= 1
             if (seconds := turn.core_seconds) is not None:
@@ -184,6 +195,13 @@ class CommandQueue:
                 if turn.process_id == process_id:
                     _refuse_turn(turn, "before it was shed")
 
+    def _update_saturated_seconds(self) -> float:
+        """Call this before the load changes."""
+        now = time.monotonic()
+        self._saturated_seconds += (now - self._load_time) * (self._load >= 1)
+        self._load_time = now
+        return self._saturated_seconds
+
     def _is_shed(self, turn: Turn) -> bool:
         return (turn.flow.user, turn.process_id) in self._shedders
 
@@ -206,6 +224,7 @@ class CommandQueue:
         return turn
 
     def _start_turn(self, turn: Turn) -> None:
+        self._update_saturated_seconds()
         turn.is_running = True
         turn.set_result(None)
         turn.flow.running_count += 1
