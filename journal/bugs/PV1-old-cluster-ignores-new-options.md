@@ -11,6 +11,7 @@
 - **Rejected:** Refusing version 2 would break those calls for no gain. The one risk was an old client's
   `refresh`, which sends the stored request back without its new fields. The node refuses that, because
   it names another slice.
-- **Remainder:** A 0.5.0 client's read of a 0.6.0 cluster fails with "malformed ReadPlan", not with
-  `VersionMismatchError`.
-- **Tests:** `test_control_port_serves_version_2` and `test_clients_call_a_version_that_release_0_5_refuses`.
+- **Reads:** A 0.5.0 client's read failed with "malformed ReadPlan". That one endpoint now refuses version 2, and
+  the client raises `VersionMismatchError`. For large writes and results, that client wraps the data port's
+  refusal in `DataUnavailableError`, with the versions in its message.
+- **Tests:** `test_read_plan_is_refused_for_version_2`, `test_control_port_serves_version_2` and `test_clients_call_a_version_that_release_0_5_refuses`.

@@ -143,6 +143,13 @@ def test_control_port_serves_version_2(servers, close_after_test):
     assert b"unknown path '/v2/missing'" in unknown[1]
 
 
+def test_read_plan_is_refused_for_version_2(servers, close_after_test):
+    """PV1: release 0.5.0 would report the plan as malformed."""
+    connection = close_after_test(ControlConnection(servers.address, servers.credentials, TIMEOUT))
+    _, body = connection.post("/v2/arrays.open_read", b"{}", {}, lambda is_queued: TIMEOUT)
+    assert b'"VersionMismatchError"' in body
+
+
 def test_clients_call_a_version_that_release_0_5_refuses():
     """That release would ignore if_version and version, and so drop or return other rows."""
     assert not get_endpoint_path("arrays.drop").startswith("/v2/")
