@@ -46,14 +46,20 @@ def test_union_reads_dictionaries_that_differ_by_batch(client, array_name, conta
         assert ds.dataset([dataset]).to_table().to_pylist() == table.to_pylist()
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="EN8: no cast to a list view")
-def test_union_reads_such_dictionaries_in_a_list_view(client, array_name):
-    for chunk, mode in zip(build_table("plain")["x"].chunks, ("create", "append"), strict=True):
-        lists = pa.ListViewArray.from_arrays(list(range(100)), [1] * 100, chunk)
-        client.write(array_name, {"x": lists}, mode=mode)
+@pytest.mark.parametrize("value_type", ["string", "string_view"])
+@pytest.mark.parametrize("row_count", [50, 100, 70_000])
+def test_union_reads_such_dictionaries_in_a_list_view(client, array_name, value_type, row_count):
+    """EN8. With 50 rows, two appends fit in one dictionary."""
+    indices, expected = pa.array([index % 100 for index in range(row_count)], pa.int8()), []
+    for key in "abcde":
+        values = pa.array([f"{key}{index}" for index in range(100)], value_type)
+        chunk = pa.DictionaryArray.from_arrays(indices, values)
+        lists = pa.ListViewArray.from_arrays(list(range(row_count)), [1] * row_count, chunk)
+        client.write(array_name, {"x": lists}, mode="append" if expected else "create")
+        expected += lists.to_pylist()
 
     with client.dataset(array_name) as dataset:
-        assert ds.dataset([dataset]).to_table().to_pylist() == dataset.to_table().to_pylist()
+        assert ds.dataset([dataset]).to_table()["x"].to_pylist() == expected
 
 
 def test_union_does_not_reorder_categories(client, array_name):

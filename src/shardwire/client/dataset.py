@@ -24,7 +24,7 @@ from shardwire.client.pinning import PinnedVersion, VersionReference
 from shardwire.client.pushdown import build_filter, list_column_names
 from shardwire.errors import InvalidRequestError
 from shardwire.model.categories import has_order
-from shardwire.model.leaves import has_nested_type, map_leaves
+from shardwire.model.leaves import has_nested_type, list_leaf_types, map_leaves
 from shardwire.model.statement_time import bind_time, split_time
 from shardwire.rpc.delegation import ReadRestriction
 
@@ -42,9 +42,10 @@ class ArrayDataset(ds.UnionDataset):  # type: ignore[misc]
         description = pinned.description
         row_count = description.row_count
         count = min(row_count, description.logical_bytes // _FRAGMENT_BYTES + 1)
-        bounds = [row_count * index // max(count, 1) for index in range(count + 1)]
+        bounds = {row_count * index // max(count, 1) for index in range(count + 1)}
+        bounds.update(_list_dictionary_bounds(pinned))
         files = ds.FileSystemDataset.from_paths(
-            [f"{start}-{stop}" for start, stop in pairwise(bounds)],
+            [f"{start}-{stop}" for start, stop in pairwise(sorted(bounds))],
             description.schema,
             ds.IpcFileFormat(),
             PyFileSystem(_RowRangeFiles(pinned)),
@@ -185,13 +186,50 @@ class _RowRangeFiles(FileSystemHandler):  # type: ignore[misc]
     copy_file = open_input_stream = open_output_stream = open_append_stream = _refuse_operation
 
 
+def _has_list_view(data_type: pa.DataType) -> bool:
+    return has_nested_type(data_type, pa.ListViewType, pa.LargeListViewType)
+
+
+def _list_dictionary_bounds(pinned: PinnedVersion) -> Iterator[int]:
+    """Arrow has no cast to a list view, so a fragment ends before its dictionary would overflow.
+
+    That takes a read of such columns. Wider indices cannot overflow within a fragment.
+    """
+    names = [
+        field.name
+        for field in pinned.description.schema
+        if _has_list_view(field.type)
+        and any(
+            isinstance(each, pa.DictionaryType) and each.bit_width < 32
+            for each in list_leaf_types(field.type)
+        )
+    ]
+    if not names or pinned.restriction is not None:
+        return
+    start_row, unified = 0, list[pa.RecordBatch]()
+    with pinned.read(columns=names) as rows:
+        for batch in rows:
+            try:
+                # An empty slice keeps its dictionaries.
+                unified = [_unify_batches([*unified, batch[:0]])]
+            except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
+                unified = [batch[:0]]
+                yield start_row
+            start_row += len(batch)
+
+
+def _unify_batches(batches: list[pa.RecordBatch]) -> pa.RecordBatch:
+    """Return the first batch, with the dictionaries of all."""
+    table = pa.Table.from_batches(batches).unify_dictionaries()
+    return pa.RecordBatch.from_arrays([c.chunk(0) for c in table.columns], schema=table.schema)
+
+
 def _unify_dictionaries(column: pa.ChunkedArray, field: pa.Field) -> pa.ChunkedArray:
     """A file has one dictionary. If that cannot hold all values, the scan encodes each batch."""
     try:
         return column.unify_dictionaries()
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
-        # Arrow has no cast to a list view.
-        if has_order(field) or has_nested_type(field.type, pa.ListViewType, pa.LargeListViewType):
+        if has_order(field) or _has_list_view(field.type):
             raise InvalidRequestError(
                 f"column {field.name!r} has more values than {field.type} can hold in one "
                 "fragment: widen its index type with alter_column"
