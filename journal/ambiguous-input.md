@@ -88,4 +88,4 @@ or a `groupby`, for which advancing early stores wrong rows (FV7).
 | **Treat it as a list if its arguments are distinct queues, pipes or sockets** | Other arguments keep their order. Accepting any object without value equality had interleaved the rows of partition objects over one cursor |
 
 Any other lazy iterator keeps the documented order, and a stall logs the remedy. A generator expression
-over queue-fed streams therefore still blocks.
+that equals such a `map` counts as one.

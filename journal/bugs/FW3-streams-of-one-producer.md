@@ -12,4 +12,9 @@
   sources, are read in turns. A lazy iterator keeps its documented order, and a stall logs the
   remedy. The cases are now in `tests/arrays/test_streams.py`. See [ambiguous
   input](../ambiguous-input.md).
+- **Generator expressions:** `(f(x) for x in xs)` is recognized by its bytecode, and then follows the rule of
+  `map(f, xs)`. An expression with any other call could refill a shared buffer, so it keeps its order
+  (`test_generator_expression_that_prepares_each_stream_is_read_in_order`).
+- **No general fix exists:** streams that wait for each other look exactly like streams of one cursor
+  (`test_streams_of_one_cursor_are_read_in_order`), for which reading in turns stores wrong rows.
 - **Expected failure:** `test_lazy_iterator_of_streams_of_one_producer_does_not_block`.

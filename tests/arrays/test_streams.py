@@ -118,8 +118,11 @@ def test_wrong_number_of_generated_shards_is_refused(lab, array_name, shard_coun
 
 @pytest.mark.parametrize(
     "collect",
-    [list, deque, iter, lambda items: iter(list(items)), lambda it: dict(enumerate(it)).values()],
-    ids=["list", "deque", "map", "list_iterator", "dict_values"],
+    [
+        *(list, deque, iter, None),
+        *(lambda items: iter(list(items)), lambda items: dict(enumerate(items)).values()),
+    ],
+    ids=["list", "deque", "map", "generator_expression", "list_iterator", "dict_values"],
 )
 def test_streams_of_one_producer_do_not_deadlock(lab, array_name, collect):
     """Without the timeout of `get`, a deadlock would never end."""
@@ -136,9 +139,24 @@ def test_streams_of_one_producer_do_not_deadlock(lab, array_name, collect):
             yield item
 
     threading.Thread(target=produce_tables, daemon=True).start()
-    lab.write_shards(array_name, collect(map(iterate_tables, queues)))
+    streams = (iterate_tables(each) for each in queues)
+    lab.write_shards(array_name, collect(map(iterate_tables, queues)) if collect else streams)
     assert lab.describe(array_name).row_count == 3 * 150 * len(table)
     lab.drop(array_name)
+
+
+def test_generator_expression_that_prepares_each_stream_is_read_in_order(lab, array_name):
+    queues, buffer = [queue.Queue() for _ in range(3)], np.zeros(1, np.int64)
+
+    def fill_buffer(tables):
+        buffer[:] = queues.index(tables)
+        return tables
+
+    def iterate_tables(tables):
+        yield {"x": buffer}
+
+    lab.write_shards(array_name, (iterate_tables(fill_buffer(each)) for each in queues))
+    assert read_table(lab, array_name)["x"].to_pylist() == [0, 1, 2]
 
 
 @pytest.mark.xfail(raises=BlockingIOError, strict=True, reason="FW3: they are read in order")
@@ -156,7 +174,7 @@ def test_lazy_iterator_of_streams_of_one_producer_does_not_block(lab, array_name
     assert read_table(lab, array_name)["x"].to_pylist() == [0, 1, 2]
 
 
-@pytest.mark.parametrize("kind", ["indices", "objects", "repeated_cursor", "groups"])
+@pytest.mark.parametrize("kind", ["indices", "objects", "repeated_cursor", "groups", "expression"])
 def test_streams_of_one_cursor_are_read_in_order(lab, array_name, kind):
     cursor = ({"x": [index]} for index in range(6))
 
@@ -166,6 +184,7 @@ def test_streams_of_one_cursor_are_read_in_order(lab, array_name, kind):
 
     shards = {
         "indices": map(read_pair, [0, 1, 2]),
+        "expression": (read_pair(index) for index in [0, 1, 2]),
         "objects": map(read_pair, [object() for _ in range(3)]),
         "repeated_cursor": map(read_pair, [cursor] * 3),
         "groups": (group for _, group in groupby(cursor, lambda part: part["x"][0] // 2)),

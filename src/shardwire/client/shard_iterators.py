@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from copy import copy
+from types import GeneratorType
 from typing import Any, TypeVar, cast
 
 logger = logging.getLogger(__name__)
@@ -22,17 +23,39 @@ _EMPTY_COLLECTIONS: list[Iterable[object]] = [[], (), deque(), {}.values()]
 COLLECTION_TYPES = tuple(map(type, _EMPTY_COLLECTIONS))
 _COLLECTION_ITERATOR_TYPES = {type(iter(each)) for each in _EMPTY_COLLECTIONS}
 
+# The bytecode of that generator expression, with a global function and with a local one.
+_MAPPING_CODES = {
+    cast(Any, generator).gi_code.co_code
+    for generator in (
+        (iter(item) for item in _EMPTY_COLLECTIONS),
+        (lambda function: (function(item) for item in _EMPTY_COLLECTIONS))(iter),
+    )
+}
+
 
 def has_independent_streams(shards: object) -> bool:
     """Return whether advancing `shards` runs no user code, and each stream has its own source."""
-    if type(shards) is not map:
+    if type(shards) is map:
+        function, *iterators = cast(Any, shards).__reduce__()[1]
+    elif isinstance(shards, GeneratorType) and shards.gi_code.co_name == "<genexpr>":
+        function, iterators = _find_mapped_function(shards)
+    else:
         return type(shards) in _COLLECTION_ITERATOR_TYPES
-    function, *iterators = cast(Any, shards).__reduce__()[1]
     if not inspect.isgeneratorfunction(function):
         return False
     if any(type(each) not in _COLLECTION_ITERATOR_TYPES for each in iterators):
         return False
     return any(_are_distinct_sources(list(copy(each))) for each in iterators)
+
+
+def _find_mapped_function(generator: Any) -> tuple[object, list[Any]]:
+    """Return the arguments of the `map` that equals `(function(item) for item in items)`."""
+    frame, code = generator.gi_frame, generator.gi_code
+    names = code.co_names + code.co_freevars
+    if frame is None or len(names) != 1 or code.co_code not in _MAPPING_CODES:
+        return None, []
+    scope = frame.f_locals if code.co_freevars else frame.f_globals
+    return scope.get(names[0]), [frame.f_locals[".0"]]
 
 
 def _are_distinct_sources(arguments: list[Any]) -> bool:
