@@ -1,10 +1,10 @@
-# HY3: a node that lacks only etcd delays writes
+# HY3: a node that lacked only etcd delayed writes
 
 - **Found by** a model that checked recorded client histories.
-- **Symptom.** During HY2's cut, each write of 4.8 MB takes 3.6 to 5.5 s instead of 0.1 s.
-- **Cause.** The node is never reported, so it owns a shard of each write. Its worker waits for the
-  catalog to verify the token (`security/worker_authorizer.py`), and a client forgets a suspect
-  after 5 s.
-- **Status: open.**
-- **Test.** `test_small_writes_take_under_two_seconds_while_one_node_lacks_etcd` in
-  `tests/cluster/test_node_without_etcd.py`, expected to fail.
+- **Symptom.** During HY2's cut, each write of 4.8 MB took 3.6 to 5.5 s instead of 0.1 s.
+- **Cause.** The node owned a shard of each write, and every check of a token waited 1.7 s for the catalog
+  before it used the replica of the users.
+- **Fix.** The [marked node](../node-without-etcd.md) owns no shard and commits no change, and it sends clients to
+  another node at once. After one failed read of the catalog, a worker's check uses the replica first.
+- **Limit.** The mark takes about 4 s. A write that started with the cut took 1.6 to 3.6 s, and later ones under 0.5 s.
+- **Test.** `test_small_writes_take_under_two_seconds_while_one_node_lacks_etcd`.

@@ -9,6 +9,9 @@ import pyarrow as pa
 import pytest
 
 import shardwire
+from shardwire.arrays.messages import DESCRIBE_ARRAY, DescribeRequest
+from shardwire.model.metadata import list_holders
+from tests.polling import wait_until
 from tests.support.cases import with_control
 from tests.support.platforms import requires_etcd, start_shaped_platform
 
@@ -52,7 +55,6 @@ def isolate_node(_platform, node):
         node.reconnect()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="HY2: the node frees nothing")
 @with_control
 def test_changes_continue_while_one_node_lacks_etcd(has_trigger):
     """The array uses 12% of the memory. The control cuts all links of the same node."""
@@ -76,7 +78,7 @@ def test_changes_continue_while_one_node_lacks_etcd(has_trigger):
         assert not errors, f"{len(errors)} of {len(calls)} calls failed, with {used_bytes=}"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="HY3: the node still owns a shard")
+@pytest.mark.idle_cores
 @with_control
 def test_small_writes_take_under_two_seconds_while_one_node_lacks_etcd(has_trigger):
     """Times are measured from 5 s after the fault. The control cuts all links of the node."""
@@ -97,3 +99,36 @@ def test_small_writes_take_under_two_seconds_while_one_node_lacks_etcd(has_trigg
                 time.sleep(1)
             assert transfer.get_status().state == "streaming"
         assert max(durations) <= 2, f"writes of {table.nbytes} bytes took {durations} s"
+
+
+def test_copies_leave_a_node_without_etcd_until_its_link_returns():
+    with start_shaped_platform({"lab": 4}, min_shard_bytes=0) as platform:
+        client = platform.connect("lab", addresses=platform.get_addresses("lab")[:1])
+        table = build_table(40_000)
+
+        def get_holders(name):
+            version = client._session.control.call(DESCRIBE_ARRAY, DescribeRequest(name, None))
+            return list_holders(version.shards)
+
+        def write_array(name, **options):
+            client.write(name, table, mode="replace", **options)
+            return get_holders(name)
+
+        assert 2 in write_array("single", replicas=1) & write_array("double")
+        with cut_from_etcd(platform, platform.get_node("lab", 2)):
+            wait_until(lambda: 2 not in write_array("new"), interval=0.5)
+            # No other node has these rows yet.
+            assert client.read("single").read_all().equals(table)
+            assert client.get_status().unavailable_row_count == 0
+            # The write needs the node's failure domain.
+            assert write_array("everywhere", replicas=4) == {0, 1, 2, 3}
+
+            wait_until(lambda: 2 not in get_holders("single") | get_holders("double"), interval=0.5)
+            # Node 2 probes node 3, but cannot report it.
+            platform.get_node("lab", 3).kill()
+            wait_until(lambda: "node 3 does not answer" in platform.get_node("lab", 1).read_log())
+            platform.get_node("lab", 3).start()
+
+        wait_until(lambda: 2 in write_array("new"), interval=0.5)
+        for name in ("single", "double", "everywhere"):
+            assert client.read(name).read_all().equals(table)

@@ -28,6 +28,12 @@ from shardwire.model.metadata import Extent, Shard
 from shardwire.rpc.endpoint import Empty
 
 
+def list_runners(owner: int, nodes: Sequence[int]) -> list[int]:
+    """Return the node that restores a shard of `owner`, and another in case it is unreachable."""
+    index = nodes.index(owner) if owner in nodes else owner % len(nodes)
+    return list(dict.fromkeys([nodes[index], nodes[index - 1]]))
+
+
 async def plan_holder_moves(
     context: ControlContext,
     array: str,
@@ -42,9 +48,9 @@ async def plan_holder_moves(
     members = [member for member in context.membership.list_members() if not member.is_draining]
 
     async def measure_shard(shard: Shard) -> None:
-        node = shard.node if shard.node in nodes else nodes[shard.node % len(nodes)]
+        runners = list_runners(shard.node, nodes)
         job = messages.MeasureShardRequest(array, attempt_id, shard)
-        saved_bytes.update(await run_job(context, [node], messages.MEASURE_SHARD, job))
+        saved_bytes.update(await run_job(context, runners, messages.MEASURE_SHARD, job))
 
     async def fetch_load(node: int) -> None:
         with suppress(DataUnavailableError):

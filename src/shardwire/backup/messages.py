@@ -51,10 +51,6 @@ class BackupRecord(Struct, frozen=True):
     absent_nodes: tuple[int, ...] = ()
 
 
-# Begins the error of a creation or deletion that failed after its first effect.
-UNKNOWN_OUTCOME_TEXT = "the operation may have taken effect"
-
-
 class OperationRequest(Struct, frozen=True):
     """The client repeats a request until it has the result. Any node can take it over."""
 

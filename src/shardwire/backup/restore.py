@@ -19,7 +19,7 @@ from shardwire.arrays.messages import MutationRequest, Receipt, StagedShard
 from shardwire.arrays.mutations import build_node_ticket
 from shardwire.arrays.placement import resolve_replicas
 from shardwire.backup import messages
-from shardwire.backup.balance import plan_holder_moves
+from shardwire.backup.balance import list_runners, plan_holder_moves
 from shardwire.backup.health import select_backup
 from shardwire.backup.inventory import find_backups, load_inventory, read_record, run_on_nodes
 from shardwire.backup.member_views import refresh_member_views, wait_for_registrations
@@ -187,8 +187,7 @@ async def _load_version(
         job = messages.LoadShardRequest(
             array, backup_id, target, owner, replicas, sections, keeps_layout, moves, is_partitioned
         )
-        node = owner if owner in nodes else nodes[owner % len(nodes)]
-        return await run_job(context, [node], messages.LOAD_SHARD, job)
+        return await run_job(context, list_runners(owner, nodes), messages.LOAD_SHARD, job)
 
     staged = await map_concurrently(load_shard, planned, MAX_SHARDS_PER_NODE * len(nodes))
     if record.keys is not None:

@@ -53,7 +53,7 @@ def subdivide_domains(members: Sequence[Member], replicas: int) -> Sequence[Memb
     """
     hosts = defaultdict[str, set[str]](set)
     for member in members:
-        if member.is_alive:
+        if member.is_healthy:
             hosts[member.failure_domain].add(member.address.host)
     if not 0 < len(hosts) < replicas:
         return members
@@ -138,7 +138,7 @@ def get_metadata_copy_count(replicas: int) -> int:
 
 
 def is_writable(member: Member) -> bool:
-    return member.is_alive and not member.is_draining
+    return member.is_healthy and not member.is_draining
 
 
 def lacks_manifest_copies(

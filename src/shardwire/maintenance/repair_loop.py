@@ -56,7 +56,7 @@ class RepairLoop:
         self._groups = _list_index_groups(())
         self._reader = SnapshotReader(context.catalog, self._groups)
         self._planner = RepairPlanner(context)
-        # When this node first saw each dead member, by node ID and record revision.
+        # When this node first saw each unhealthy member, by node ID and record revision.
         self._failure_times: dict[tuple[int, int], float] = {}
         self._healthy_state: tuple[int, frozenset[int]] | None = None
         self._audit_time = 0.0
@@ -146,7 +146,7 @@ class RepairLoop:
     def _list_usable_nodes(self) -> frozenset[int]:
         """Return the nodes that may keep their copies."""
         members, now = self._context.membership.list_members(), time.monotonic()
-        failures = [(member.node, member.revision) for member in members if not member.is_alive]
+        failures = [(member.node, member.revision) for member in members if not member.is_healthy]
         self._failure_times = {key: self._failure_times.get(key, now) for key in failures}
         return frozenset(
             member.node

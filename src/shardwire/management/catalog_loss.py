@@ -45,9 +45,12 @@ REPORT_CATALOG_LOSS = Endpoint(
 async def check_catalog_link(context: ControlContext) -> None:
     config, catalog, membership = context.config, context.catalog, context.membership
     member = membership.get_member(config.node)
+    is_connected = catalog.get_read_age() <= _MAX_READ_AGE_SECONDS * config.poll_interval_scale
+    if is_connected:
+        context.server.catalog_loss_message = None
     if config.catalog.sqlite_path or member is None or not membership.is_listed:
         return
-    if catalog.get_read_age() <= _MAX_READ_AGE_SECONDS * config.poll_interval_scale:
+    if is_connected:
         if member.lacks_catalog:
             await membership.set_catalog_loss(config.node, False)
         return
@@ -66,6 +69,8 @@ async def check_catalog_link(context: ControlContext) -> None:
             address, REPORT_CATALOG_LOSS, request, timeout=timeout
         )
         membership.merge_records(records)
+        # A client takes CatalogUnavailableError from two nodes for the loss of etcd's quorum.
+        context.server.catalog_loss_message = f"node {config.node} cannot reach etcd"
 
 
 async def _find_connected_peers(context: ControlContext, peers: list[Member]) -> list[Member]:

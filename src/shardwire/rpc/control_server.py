@@ -122,6 +122,8 @@ class ControlServer:
         self.refusal_exemptions: set[str] = set()
         # Set while the other nodes report this one as failed. It then refuses most commands.
         self.isolation_message: str | None = None
+        # Set while this node alone lacks the catalog, without which it cannot check a token.
+        self.catalog_loss_message: str | None = None
         # The names of the endpoints that it admits nevertheless.
         self.isolation_exemptions = {protocol.LIST_ADDRESSES.name}
         # The names of the endpoints that accept a job whose credential has expired.
@@ -324,6 +326,8 @@ class ControlServer:
             is_exempt = route is not None and route.name in self.expiry_exemptions
             job = self._credentials.identify_job(token, may_have_expired=is_exempt)
             needs_catalog = route is None or route.needs_catalog
+            if needs_catalog and self.catalog_loss_message and current_call.get().can_fail_over:
+                raise NodeUnreachableError(self.catalog_loss_message)
             return job or await self._authenticate_token(token, needs_catalog=needs_catalog)
         session = request.get_extra_info("ssl_object")
         if session is not None and (certificate := session.getpeercert(binary_form=True)):

@@ -23,6 +23,7 @@ from shardwire.arrays.layout import MAX_EXTENT_BYTES
 from shardwire.arrays.pins import list_pins
 from shardwire.arrays.tags import get_tag_name
 from shardwire.cluster.periodic import run_periodically
+from shardwire.cluster.placement import is_writable
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, ShardwireError
@@ -108,11 +109,12 @@ class _Compactor:
         await map_concurrently(ask_commit_node, keys_by_node, _MAX_CONCURRENT_ARRAYS)
 
     def _is_auditor(self, record: VersionRecord) -> bool:
-        node, is_alive = self._context.config.node, self._context.membership.is_alive
+        node, get_member = self._context.config.node, self._context.membership.get_member
         commit_node = choose_commit_node(self._context, record.version.array).node
         if commit_node in record.holders:
             return commit_node == node
-        return min(filter(is_alive, record.holders), default=None) == node
+        holders = filter(None, map(get_member, record.holders))
+        return min((each.node for each in holders if each.is_healthy), default=None) == node
 
     async def check_arrays(self, request: ArrayList) -> ArrayList:
         names = []
@@ -211,7 +213,7 @@ class _ArrayCompactor:
     def _list_plan_requests(self, version: Version) -> list[PlanRequest]:
         target_bytes = _choose_target_bytes(self._context, version)
         members = self._context.membership.list_members()
-        usable_nodes = frozenset(m.node for m in members if m.is_alive and not m.is_draining)
+        usable_nodes = frozenset(m.node for m in members if is_writable(m))
         self._empty_plans = {
             shard: request
             for shard in version.shards
