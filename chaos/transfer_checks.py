@@ -194,9 +194,7 @@ def _check_absence(transfer: TransferHistory) -> Iterator[Violation]:
     if last.client != FINAL_CLIENT or not last.has_error("InvalidRequestError"):
         yield Violation("P4", f"no outcome after the last fault ended: {last.format_summary()}")
     for pull in transfer.pulls:
-        # A keyed pull is submitted only after its keys have reached the source.
-        is_unsubmitted = "the keys did not reach the source" in (pull.response.error or "")
-        if pull.has_error("TransferFailedError") and not is_unsubmitted:
+        if pull.has_error("TransferFailedError"):
             yield Violation("P5", f"a failed transfer has no record: {pull.format_summary()}")
 
 

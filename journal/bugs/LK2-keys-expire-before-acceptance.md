@@ -7,6 +7,9 @@
 - **Cause.** Until acceptance only the upload's pin retains the keys, and it expires after 20 s
   (`transfer/key_staging.py`). Its renewal uploads nothing, and the coordinator never sends the
   destination's copy.
-- **Status: open.**
-- **Test.** `test_keyed_pull_completes_after_a_cut_before_its_acceptance` in
-  `tests/transfer/test_link_faults.py`, expected to fail.
+- **Fix.** Once the keys have arrived, the client extends the upload's pin by `stall_timeout`, as a transfer's own
+  pin is. If that call fails, it uploads again. It does not release the pin if the pull's outcome is unknown.
+- **Rejected.** A long pin from the start would outlive a client that dies during the upload by over 20 s. If the
+  coordinator sent the destination's copy, it would need the client's rules for retries and earlier versions too.
+- **Test.** `test_keyed_pull_completes_after_a_cut_before_its_acceptance` in `tests/transfer/test_link_faults.py`.
+- **Cost.** One more call to the source for each keyed pull.

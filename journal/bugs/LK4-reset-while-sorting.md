@@ -5,6 +5,7 @@
   `stall_timeout=6`. The pull fails with "no progress", although 13 MB arrived after the reset.
 - **Cause.** After a failed task, running tasks are no progress until one succeeds
   (`transfer/shuffle/work.py`), and the exchange does not report its arriving bytes.
-- **Status: open.**
-- **Test.** `test_sorted_pull_completes_after_one_connection_reset` in
-  `tests/transfer/test_link_faults.py`, expected to fail.
+- **Fix.** The exchange is a `StreamJob`, like pulls and copies, so its bytes, deferrals and silence count as
+  theirs do. After a lost link it repeats only that node's request, and keeps the other nodes' fragments.
+- **Test.** `test_sorted_pull_completes_after_one_connection_reset` in `tests/transfer/test_link_faults.py`.
+- **Cost.** None measured.

@@ -73,7 +73,6 @@ def test_upload_tries_no_further_node_after_end_time():
     assert client.called_nodes == [0]
 
 
-@pytest.mark.xfail(raises=InvalidRequestError, strict=True, reason="CT4: it is never submitted")
 def test_pull_whose_keys_do_not_reach_the_source_has_a_record():
     with shardwire.LocalPlatform({"mother": 1, "lab": 1}) as platform:
         platform.connect("mother").write("events", {"id": [1, 2]})

@@ -115,6 +115,7 @@ NODE_ONLY = [
     "relay_keys.release",
     "relay_keys.stage",
     "relay_list_queue",
+    "relay_locate_spans",
     "relay_pin_snapshot",
     "relay_sample_shard",
     "relay_unpin_snapshot",

@@ -23,13 +23,13 @@ def create_attempt():
 
 
 def report_waits(attempt, node, seconds):
-    """Report a wait in each second, with the decay of limit_seconds. Return False on a stall."""
-    for index in range(seconds):
+    """Report a wait in each second. Return False on a stall."""
+    for _ in range(seconds):
         attempt.now += 1
         if attempt.now > attempt.get_stall_time():
             return False
         poll = events.PollReceiver(("poll", node), node, PollRequest(RECORD.fence, 0), attempt.now)
-        status = ReceiverStatus("store", limit_seconds={"cap": 3 + index % 3}, idle_seconds=0.0)
+        status = ReceiverStatus("store", idle_seconds=0.0, is_waiting=True)
         dispatch.record_report(attempt, poll, status)
     return True
 

@@ -14,9 +14,6 @@ from tests.support.platforms import FAST_LINK_MBIT, requires_etcd, start_shaped_
 
 pytestmark = [pytest.mark.requires_root, requires_etcd]
 
-# On busy cores, a fault can miss its phase. An assertion then fails before the pull does.
-PULL_ERRORS = (shardwire.TransferFailedError, AssertionError)
-
 
 def start_platform(source_node_count, lab_node_count):
     return start_shaped_platform(
@@ -49,7 +46,6 @@ def build_documents() -> pa.Table:
     return pa.table({"id": np.arange(row_count), "text": texts})
 
 
-@pytest.mark.xfail(raises=PULL_ERRORS, strict=False, reason="LK2: the keys expire on the source")
 @pytest.mark.parametrize("cut_seconds", [30, 5], ids=["trigger", "control"])
 def test_keyed_pull_completes_after_a_cut_before_its_acceptance(cut_seconds):
     """The cut begins after the upload of the keys, and ends before `stall_timeout`."""
@@ -78,11 +74,6 @@ def test_keyed_pull_completes_after_a_cut_before_its_acceptance(cut_seconds):
         assert lab.read("events").read_all().equals(events.slice(0, 1000))
 
 
-@pytest.mark.xfail(
-    raises=shardwire.TransferFailedError,
-    strict=False,
-    reason="LK3: a sample must arrive within one timeout",
-)
 @pytest.mark.parametrize("sort_column", ["text", "id"], ids=["trigger", "control"])
 def test_sorted_pull_completes_on_slow_links(sort_column):
     """No link is cut, and all rows need about 20 s at `link_mbit`."""
@@ -98,9 +89,6 @@ def test_sorted_pull_completes_on_slow_links(sort_column):
         assert lab.read("documents").read_all().equals(documents.sort_by(sort_column))
 
 
-@pytest.mark.xfail(
-    raises=PULL_ERRORS, strict=False, reason="LK4: arriving fragments are no progress"
-)
 @pytest.mark.parametrize("resets_connections", [True, False], ids=["trigger", "control"])
 def test_sorted_pull_completes_after_one_connection_reset(resets_connections):
     """Arriving fragments are progress, also after a failed request."""
@@ -123,9 +111,6 @@ def test_sorted_pull_completes_after_one_connection_reset(resets_connections):
         assert lab.read("events").read_all().equals(events.sort_by("key"))
 
 
-@pytest.mark.xfail(
-    raises=shardwire.TransferFailedError, strict=False, reason="LK5: the count uses no relay"
-)
 @pytest.mark.parametrize("is_refresh", [True, False], ids=["trigger", "control"])
 def test_refresh_completes_if_one_receiver_cannot_reach_the_source(is_refresh):
     """The other receivers reach all rows, so a refresh completes as a first pull does."""
@@ -146,9 +131,6 @@ def test_refresh_completes_if_one_receiver_cannot_reach_the_source(is_refresh):
         assert lab.read("events" if is_refresh else "copy").read_all().equals(events)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="LK7: deadline omits the upload of the keys"
-)
 @pytest.mark.parametrize("has_keys", [True, False], ids=["trigger", "control"])
 def test_deadline_bounds_a_pull_on_slow_links(has_keys):
     """Both the upload of the keys and the unfiltered pull need more time than `deadline`."""
@@ -167,11 +149,6 @@ def test_deadline_bounds_a_pull_on_slow_links(has_keys):
         assert time.monotonic() - start_time < deadline + 4
 
 
-@pytest.mark.xfail(
-    raises=(pytest.fail.Exception, AssertionError),
-    strict=False,
-    reason="LK8: the commit does not confirm the pin",
-)
 @pytest.mark.parametrize("replicas", [1, 2], ids=["trigger", "control"])
 def test_cancel_outbound_fails_a_pull_that_is_sorting(replicas):
     with start_platform(2, 2) as platform:
@@ -194,7 +171,6 @@ def test_cancel_outbound_fails_a_pull_that_is_sorting(replicas):
         assert "events" not in lab.list_arrays()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="LK9: a waiting task is progress")
 @pytest.mark.parametrize("phase", ["sorting", "staging"], ids=["trigger", "control"])
 def test_status_reports_a_stall_of_a_sorted_pull(phase):
     """`stall_cause` is set once no row has arrived for a second."""

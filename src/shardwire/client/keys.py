@@ -3,13 +3,14 @@
 import math
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 import shardwire.encoding  # noqa: F401 (before its submodules, or threads can deadlock)
 from shardwire.client.arguments import RangeIndexOption
@@ -17,17 +18,19 @@ from shardwire.client.lease import start_renewal
 from shardwire.client.range_labels import RangeLabeler
 from shardwire.client.session import RELEASE_TIMEOUT_SECONDS, Session
 from shardwire.client.sources import convert_labeled_data
+from shardwire.client.subsets import KeyUploadError, PullLimits
 from shardwire.encoding.jit import Bytes
 from shardwire.errors import (
     DataUnavailableError,
     InvalidRequestError,
+    OutcomeUnknownError,
     ShardwireError,
-    TransferFailedError,
 )
 from shardwire.limits import MAX_KEY_COLUMN_COUNT, check_limit
 from shardwire.model.metadata import generate_id
 from shardwire.model.schema import serialize_schema, validate_schema
 from shardwire.model.subset import OMITTED_INDEX_METADATA_KEY, KeySet
+from shardwire.rpc.data_client import CallHandle
 from shardwire.rpc.endpoint import Endpoint, Request
 from shardwire.scan.key_format import build_plain_schema, check_key_limits, encode_keys
 from shardwire.scan.key_messages import (
@@ -38,9 +41,13 @@ from shardwire.scan.key_messages import (
     RetainKeysRequest,
     StageKeysRequest,
 )
-from shardwire.scan.key_upload import send_keys
+from shardwire.scan.key_upload import KEY_TIMEOUT_SECONDS, send_keys
 
 _RETRY_SECONDS = 0.2
+# A node that forwards the keys sends heartbeats for this long after its link has failed.
+_MAX_DETECTION_SECONDS = 2 * KEY_TIMEOUT_SECONDS
+# After a longer silence the pin may have expired, so the keys are sent again.
+_PIN_EXTENSION_TIMEOUT_SECONDS = KEY_TIMEOUT_SECONDS
 
 
 class KeyUpload:
@@ -61,76 +68,111 @@ class KeyUpload:
         self._schema = serialize_schema(batch.schema)
 
     @contextmanager
-    def _retain_keys(self, name: str) -> Iterator[None]:
+    def stage_keys(
+        self, *, is_joining: bool = False, limits: PullLimits | None = None, **fields: Any
+    ) -> Iterator[None]:
+        """`fields` are those of a StageKeysRequest. A running transfer has its keys already.
+
+        With `limits`, the session's cluster also retains the keys, for the pull's refreshes.
+        """
+        with (
+            nullcontext() if is_joining else self._pin_keys(limits, **fields),
+            self._retain_keys(fields["name"], limits) if limits else nullcontext(),
+        ):
+            yield
+
+    @contextmanager
+    def _retain_keys(self, name: str, limits: PullLimits) -> Iterator[None]:
         """Store the keys in the session's cluster, until a pull to `name` takes them over."""
         request = RetainKeysRequest(name, self.key_set.digest)
         renewal = start_renewal(partial(self._session.control.call, RETAIN_KEYS, request))
         try:
-            self._upload_keys(RETAIN_KEYS, request, self._session.timeout)
+            self._retry_upload(
+                partial(self._send_keys, RETAIN_KEYS, request), limits, "destination"
+            )
             yield
         finally:
             renewal.set()
 
     @contextmanager
-    def stage_keys(
-        self,
-        *,
-        is_joining: bool = False,
-        retains_keys: bool = False,
-        source_timeout: float = math.inf,
-        **fields: Any,
-    ) -> Iterator[None]:
-        """`fields` are those of a StageKeysRequest. A running transfer has its keys already.
-
-        `source_timeout` is the time after which a pull from an unreachable source fails.
-        """
-        with (
-            nullcontext() if is_joining else self._pin_keys(source_timeout, **fields),
-            self._retain_keys(fields["name"]) if retains_keys else nullcontext(),
-        ):
-            yield
-
-    @contextmanager
-    def _pin_keys(self, source_timeout: float, **fields: Any) -> Iterator[None]:
-        control, start_time = self._session.control, time.monotonic()
+    def _pin_keys(self, limits: PullLimits | None, **fields: Any) -> Iterator[None]:
+        control, may_release = self._session.control, True
         request = StageKeysRequest(
             upload_id=generate_id(), keys=self.key_set, schema=self._schema, **fields
         )
+
+        def upload_keys(end_time: float, handle: CallHandle) -> None:
+            nonlocal request
+            self._send_keys(STAGE_KEYS, request, end_time, handle)
+            if limits is not None:
+                # Until now, the pin of a client that died was to expire as a reader's does.
+                request = replace(request, stall_timeout=limits.stall_timeout)
+                seconds = min(_PIN_EXTENSION_TIMEOUT_SECONDS, limits.stall_timeout)
+                control.call(STAGE_KEYS, request, timeout=seconds)
 
         def release_keys() -> None:
             with suppress(ShardwireError):
                 control.call(RELEASE_KEYS, request, timeout=RELEASE_TIMEOUT_SECONDS)
 
-        renewal = start_renewal(partial(control.call, STAGE_KEYS, request))
+        renewal = start_renewal(lambda: control.call(STAGE_KEYS, request))
         try:
-            try:
-                self._upload_keys(STAGE_KEYS, request, min(source_timeout, self._session.timeout))
-            except DataUnavailableError as error:
-                if time.monotonic() - start_time < source_timeout:
-                    raise
-                raise TransferFailedError(
-                    f"the keys did not reach the source within {source_timeout} s: {error}"
-                ) from error
+            self._retry_upload(upload_keys, limits, "source")
             yield
+        except OutcomeUnknownError:
+            # The pull may still wait for its own pin.
+            may_release = False
+            raise
         finally:
             renewal.set()
-            # A silent node must not delay the caller, so the release may finish after the call.
-            release = threading.Thread(target=release_keys, name="shardwire-release")
-            release.start()
-            release.join(_RETRY_SECONDS)
+            if may_release:
+                # A silent node must not delay the caller, so the release may outlast the call.
+                release = threading.Thread(target=release_keys, name="shardwire-release")
+                release.start()
+                release.join(_RETRY_SECONDS)
 
-    def _upload_keys(
-        self, endpoint: Endpoint[Request, KeyRoute], request: Request, timeout: float
+    def _send_keys(
+        self,
+        endpoint: Endpoint[Request, KeyRoute],
+        request: Request,
+        end_time: float,
+        handle: CallHandle,
     ) -> None:
-        end_time = time.monotonic() + timeout
-        while True:
-            route = self._session.control.call(endpoint, request, timeout=timeout)
-            try:
-                return send_keys(self._session.data, route, self._content, end_time=end_time)
-            except DataUnavailableError:
-                if time.monotonic() > end_time:
-                    raise
-                time.sleep(_RETRY_SECONDS)
+        timeout = max(end_time - time.monotonic(), _RETRY_SECONDS)
+        route = self._session.control.call(endpoint, request, timeout=timeout)
+        send_keys(self._session.data, route, self._content, end_time=end_time, handle=handle)
+
+    def _retry_upload(
+        self, upload: Callable[[float, CallHandle], None], limits: PullLimits | None, target: str
+    ) -> None:
+        """`upload` gets the time after which it may not try further nodes."""
+        stall_timeout, deadline_time = limits or (math.inf, math.inf)
+        timeout, handle = min(stall_timeout, self._session.timeout), CallHandle()
+        progress_time, is_first = time.monotonic(), True
+        timer = threading.Timer(
+            min(deadline_time - progress_time, threading.TIMEOUT_MAX), handle.abort
+        )
+        timer.daemon = True
+        if deadline_time < math.inf:
+            timer.start()
+        try:
+            while True:
+                try:
+                    return upload(min(progress_time + timeout, deadline_time), handle)
+                except DataUnavailableError as error:
+                    now = time.monotonic()
+                    if is_first and handle.heartbeat_time > progress_time:
+                        # The keys were on their way until then. A retry only repeats that work.
+                        progress_time = max(progress_time, now - _MAX_DETECTION_SECONDS)
+                    is_first = False
+                    if now >= min(progress_time + stall_timeout, deadline_time):
+                        limit = "deadline" if now >= deadline_time else f"{stall_timeout=} s"
+                        message = f"the keys did not reach the {target} within {limit}: {error}"
+                        raise KeyUploadError(message) from error
+                    if now >= progress_time + timeout:
+                        raise
+                    time.sleep(_RETRY_SECONDS)
+        finally:
+            timer.cancel()
 
 
 def _cast_keys(keys: pa.Array, plain_type: pa.DataType) -> pa.Array:

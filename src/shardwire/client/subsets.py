@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -14,6 +14,18 @@ from shardwire.model.subset import MAX_ROW_INDEX, Subset
 
 # See KeyUpload.stage_keys. The array's nodes have the keys until the context exits.
 StageKeys = Callable[..., AbstractContextManager[None]]
+
+
+class PullLimits(NamedTuple):
+    """The limits of a pull, which also apply to the upload of its keys."""
+
+    stall_timeout: float
+    # Monotonic.
+    deadline_time: float
+
+
+class KeyUploadError(Exception):
+    """An upload has exceeded its PullLimits. The pull's record gets the message."""
 
 
 def build_subset(

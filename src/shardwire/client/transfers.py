@@ -18,7 +18,7 @@ from shardwire.client.arguments import (
 )
 from shardwire.client.pull_plan import PullPlan
 from shardwire.client.session import Session
-from shardwire.client.subsets import StageKeys, build_subset
+from shardwire.client.subsets import KeyUploadError, PullLimits, StageKeys, build_subset
 from shardwire.model.metadata import generate_id
 from shardwire.model.subset import Subset
 from shardwire.rpc.endpoint import Empty
@@ -208,37 +208,51 @@ class TransferCommands:
         return self._start_pull(msgspec.structs.replace(request, refreshed_spec=base), stage_keys)
 
     def _start_pull(self, request: messages.PullRequest, stage_keys: StageKeys) -> Transfer:
-        spec, earlier = request.spec, None
-        if spec.subset.keys is not None:
-            with suppress(errors.InvalidRequestError):
-                earlier = self.get_transfer(request.transfer_id).last_status
+        spec, start_time = request.spec, time.monotonic()
+        if spec.subset.keys is None:
+            return self._submit_pull(request)
+        earlier = None
+        with suppress(errors.InvalidRequestError):
+            earlier = self.get_transfer(request.transfer_id).last_status
         starts_attempt = earlier is None or (
             earlier.state == "failed"
             and (earlier.request == spec or earlier.request.where == messages.OMITTED_FILTER)
         )
-        time_limit = min(request.stall_timeout, request.deadline or math.inf)
+        limits = PullLimits(
+            max(request.stall_timeout, _STALL_REPORT_SECONDS),
+            start_time + max(request.deadline or math.inf, _STALL_REPORT_SECONDS),
+        )
         stage = partial(
             stage_keys,
-            retains_keys=starts_attempt,
-            source_timeout=max(time_limit, _STALL_REPORT_SECONDS),
+            limits=limits if starts_attempt else None,
             source_cluster=spec.source_cluster,
             array=spec.source_array,
             name=spec.name,
         )
+
+        def submit_pull(upload_error: str | None = None) -> Transfer:
+            seconds = time.monotonic() - start_time
+            return self._submit_pull(
+                msgspec.structs.replace(request, upload_seconds=seconds, upload_error=upload_error)
+            )
+
         # A retry's snapshot can outlive its array. Staging needs a version that is retained whole.
         earlier_version = earlier.source_version if earlier else None
         version_ids = dict.fromkeys([earlier_version or spec.version, spec.version])
-        for version_id in version_ids if starts_attempt else ():
-            try:
-                with stage(version_id=version_id):
-                    return self._submit_pull(request)
-            except errors.ArrayNotFoundError:
-                # Another pull of the same slice may still retain the snapshot and the keys.
-                if earlier is None:
-                    raise
-        # Joining a transfer needs no upload of its keys, and so works without the source.
-        with stage(is_joining=True):
-            return self._submit_pull(request)
+        try:
+            for version_id in version_ids if starts_attempt else ():
+                try:
+                    with stage(version_id=version_id):
+                        return submit_pull()
+                except errors.ArrayNotFoundError:
+                    # Another pull of the same slice may still retain the snapshot and the keys.
+                    if earlier is None:
+                        raise
+            # Joining a transfer needs no upload of its keys, and so works without the source.
+            with stage(is_joining=True):
+                return submit_pull()
+        except KeyUploadError as error:
+            return submit_pull(str(error)[: messages.MAX_UPLOAD_ERROR_LENGTH])
 
     def _submit_pull(self, request: messages.PullRequest) -> Transfer:
         timeout = self._session.timeout

@@ -22,6 +22,8 @@ from shardwire.rpc.suspects import Suspects
 
 # In TLS 1.3, a client completes its handshake before the server rejects its certificate.
 _REJECTION_ERRORS = (ConnectionResetError, BrokenPipeError, EOFError, ssl.SSLError)
+# One TLS record.
+_READ_BYTES = 16 << 10
 
 
 class AsyncClient:
@@ -92,13 +94,21 @@ class AsyncClient:
         request: Request,
         *,
         timeout: float,
+        inactivity_timer: InactivityTimer | None = None,
+        record_bytes: Callable[[int], None] | None = None,
     ) -> Response:
-        """Call a data endpoint that neither takes nor returns a payload."""
+        """Call a data endpoint that neither takes nor returns a payload.
+
+        With `inactivity_timer`, `timeout` limits only its silence. While a large response arrives,
+        `record_bytes` gets the number of its bytes so far.
+        """
         content = frames.encode_frame(endpoint.name, request)
+        read_frame = partial(_read_frame, record_bytes=record_bytes)
         try:
             with _convert_mismatch(self._credentials, address, address.data_port, endpoint.name):
                 frame = await self._call_port(
-                    address, address.data_port, endpoint.name, content, _read_frame, timeout
+                    *(address, address.data_port, endpoint.name, content, read_frame, timeout),
+                    inactivity_timer=inactivity_timer,
                 )
         except NodeUnreachableError:
             self.suspects.add(address)
@@ -208,8 +218,16 @@ async def _connect(
     return await asyncio.open_connection(host, port, ssl=context, server_hostname=server_name)
 
 
-async def _read_frame(reader: asyncio.StreamReader) -> frames.Frame:
+async def _read_frame(
+    reader: asyncio.StreamReader, record_bytes: Callable[[int], None] | None = None
+) -> frames.Frame:
     prefix = frames.parse_prefix(await reader.readexactly(frames.PREFIX_BYTES))
     if prefix.payload_size:
         raise ConnectionError(f"unexpected payload of {prefix.payload_size} bytes")
-    return frames.parse_body(prefix, await reader.readexactly(prefix.body_size))
+    if record_bytes is None or prefix.body_size <= _READ_BYTES:
+        return frames.parse_body(prefix, await reader.readexactly(prefix.body_size))
+    parts = []
+    for start in range(0, prefix.body_size, _READ_BYTES):
+        parts.append(await reader.readexactly(min(_READ_BYTES, prefix.body_size - start)))
+        record_bytes(start + len(parts[-1]))
+    return frames.parse_body(prefix, b"".join(parts))

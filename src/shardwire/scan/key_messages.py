@@ -3,7 +3,7 @@
 A client pins the key set with STAGE_KEYS, sends it with PUT_KEYS, and releases its pin once the
 transfer has its own or the read has ended. It calls only its own cluster, which forwards each call.
 
-Once a pull is accepted, the client also stores the keys in its own cluster, for later refreshes.
+The client of a pull also stores the keys in its own cluster, for later refreshes.
 """
 
 from typing import Annotated
@@ -28,6 +28,8 @@ class StageKeysRequest(Struct, frozen=True, kw_only=True):
     keys: KeySet
     # None for retained keys.
     schema: bytes | None
+    # Set once a pull's keys have arrived. The pin must outlast any stall before its acceptance.
+    stall_timeout: Annotated[float, Meta(ge=0)] = 0.0
 
 
 class RetainKeysRequest(Struct, frozen=True):

@@ -85,6 +85,10 @@ class LocateResponse(Struct, frozen=True):
     locations: list[Location | None]
     is_progressing: bool = True
 
+    @property
+    def is_complete(self) -> bool:
+        return bool(self.locations)
+
 
 class RowChange(Struct, frozen=True, array_like=True):
     # history.RunBounds, counted from the interval's start after the earlier changes.

@@ -45,6 +45,7 @@ from shardwire.scan.projection import compile_projection
 from shardwire.scan.selection import Selection
 
 MAX_SAMPLE_ROW_COUNT = 1 << 18
+SAMPLE_PAGE_BYTES = 512 << 10
 _MAX_SAMPLE_BYTES = 56 << 20
 # No boundary is longer. A sample only balances the buckets, so a truncated key changes no result.
 _MAX_KEY_BYTES = 1 << 16
@@ -60,6 +61,8 @@ class SampleRequest(Struct, frozen=True):
     # Positions in ScanTicket.columns.
     column_indices: tuple[int, ...]
     suspects: tuple[int, ...] = ()
+    # The bytes of the encoded sample that the caller has.
+    offset: int = 0
 
 
 class SamplePart(Struct, frozen=True, array_like=True):
@@ -79,13 +82,17 @@ class ShardSample(Struct, frozen=True):
 
 
 class SampleResponse(Struct, frozen=True):
-    # None until the sample is complete.
-    sample: ShardSample | None
+    """A page of an encoded ShardSample, so that a retry keeps the earlier pages."""
+
     is_progressing: bool
+    # These describe all pages, and are 0 until the sample is complete.
+    byte_count: int = 0
+    checksum: int = 0
+    page: bytes = b""
 
     @property
     def is_complete(self) -> bool:
-        return self.sample is not None
+        return self.byte_count > 0
 
 
 class SampleExtentsRequest(Struct, frozen=True):
@@ -124,6 +131,8 @@ def check_sample_request(selection: Selection, request: SampleRequest) -> None:
         raise InvalidRequestError(f"column_indices must be distinct, and below {column_count=}")
     if not (0 <= request.start <= request.stop < 1 << 62 and 0 < request.stride < 1 << 62):
         raise InvalidRequestError("a sample needs 0 <= start <= stop and a positive stride")
+    if request.offset < 0:
+        raise InvalidRequestError(f"offset={request.offset} must not be negative")
     row_count = (request.stop - request.start) // request.stride
     check_limit("row count of a sample", row_count, MAX_SAMPLE_ROW_COUNT)
 

@@ -4,6 +4,7 @@ import threading
 from collections.abc import Awaitable, Callable, Hashable, MutableMapping
 
 from cachetools import LRUCache, TTLCache
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from shardwire.cluster.calls import PROBE_WORKER, SuspectList
@@ -43,6 +44,7 @@ from shardwire.scan.locating_messages import (
 from shardwire.scan.selection import Selection
 from shardwire.scan.sender import get_sender
 from shardwire.scan.tickets import verify_ranges, verify_shard
+from shardwire.system.checksum import compute_checksum
 
 # The count of a shard with 50,000 selected extents takes 2.4 MB.
 _MIN_COUNTER_BUDGET_BYTES = 32 << 20
@@ -68,7 +70,7 @@ class ScanService:
             ttl=60,
             getsizeof=lambda counter: _measure_counter(counter, budget_bytes),
         )
-        self._samples = JobTable[sampling.ShardSample](
+        self._samples = JobTable[tuple[bytes, int]](
             messages.COUNT_POLL_SECONDS, 5 * messages.COUNT_POLL_SECONDS
         )
         # What earlier jobs have sampled, which a retry continues.
@@ -121,12 +123,13 @@ class ScanService:
         selection = self._get_selection(request.ticket, call.caller)
         verify_shard(self._context.signer, selection.ticket.id, request.shard)
         sampling.check_sample_request(selection, request)
+        offset, request = request.offset, replace(request, offset=0)
         key = _get_key(selection, request.shard, 0), replace(request, ticket=b"", suspects=())
 
         def save_sample(sample: sampling.ShardSample) -> None:
             self._earlier_samples[key] = sample
 
-        async def sample_after_count() -> sampling.ShardSample:
+        async def sample_after_count() -> tuple[bytes, int]:
             if (counter := self._get_counter(selection, request.shard)) is None:
                 raise InvalidRequestError("an empty shard has no sample")
             count = messages.CountRequest(request.ticket, request.shard, 0, 0, request.suspects)
@@ -136,11 +139,16 @@ class ScanService:
                 # Restarts its ttl.
                 save_sample(earlier)
             arguments = selection, counter, request, earlier, save_sample
-            return await sampling.sample_shard(self._engine, *arguments)
+            encoded = msgpack.encode(await sampling.sample_shard(self._engine, *arguments))
+            return encoded, compute_checksum(encoded)
 
         async def poll_sample() -> sampling.SampleResponse:
-            sample = await self._samples.poll_job(request, sample_after_count)
-            return sampling.SampleResponse(sample, selection.job.is_busy)
+            result = await self._samples.poll_job(request, sample_after_count, keeps_result=True)
+            if result is None:
+                return sampling.SampleResponse(selection.job.is_busy)
+            encoded, checksum = result
+            page = encoded[offset : offset + sampling.SAMPLE_PAGE_BYTES]
+            return sampling.SampleResponse(False, len(encoded), checksum, page)
 
         return poll_sample()
 

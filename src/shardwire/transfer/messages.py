@@ -25,6 +25,7 @@ MAX_JOB_PIN_TTL_SECONDS = 50.0
 FINAL_STATES = ("committed", "failed", "cancelled")
 # Replaces a long filter that was evicted, or lost in a forced recovery. It is no valid filter.
 OMITTED_FILTER = "<the filter and columns are not in the catalog record>"
+MAX_UPLOAD_ERROR_LENGTH = 2000
 
 
 class SliceSpec(Struct, frozen=True, kw_only=True):
@@ -143,6 +144,10 @@ class PullRequest(Struct, frozen=True, kw_only=True):
     # Set for a refresh, which replaces only the unchanged result of this pull or of `spec`.
     refreshed_spec: SliceSpec | None = None
     if_version: VersionName | None = None
+    # The time that the upload of the keys took, which counts toward `deadline`.
+    upload_seconds: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
+    # If set, the upload has failed, and the request only records that.
+    upload_error: Annotated[str, Meta(max_length=MAX_UPLOAD_ERROR_LENGTH)] | None = None
 
 
 class StoredPullRequest(Struct, frozen=True):

@@ -5,16 +5,19 @@ import random
 import time
 from collections.abc import Awaitable
 from functools import partial
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 from msgspec import defstruct
 
+from shardwire.cluster.members import MemberView
 from shardwire.cluster.tasks import discard_task
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, NodeUnreachableError
 from shardwire.model.metadata import NodeAddress
+from shardwire.rpc.async_client import AsyncClient
 from shardwire.rpc.endpoint import Access, Caller, Endpoint, Request, Response
 from shardwire.scan.key_messages import RELEASE_KEYS, STAGE_KEYS
+from shardwire.scan.locating_messages import LOCATE_SPANS
 from shardwire.scan.messages import COUNT_SHARD
 from shardwire.scan.sampling import SAMPLE_SHARD
 from shardwire.transfer.messages import LIST_QUEUE, PIN_SNAPSHOT, UNPIN_SNAPSHOT
@@ -27,6 +30,18 @@ _RELAY_RETRY_SECONDS = 0.1
 _next_relay_times: dict[str, float] = {}
 
 
+class RelayContext(NamedTuple):
+    """The part of a control process or a worker that calls a source."""
+
+    rpc: AsyncClient
+    members: MemberView
+    node: int
+
+
+def get_relay_context(context: ControlContext) -> RelayContext:
+    return RelayContext(context.rpc, context.membership, context.config.node)
+
+
 def _build_relay_endpoint(endpoint: Endpoint[Any, Any]) -> Endpoint[Any, Any]:
     fields = [("address", NodeAddress), ("request", endpoint.request_type), ("timeout", float)]
     request_type = defstruct("RelayRequest", fields, frozen=True)
@@ -35,6 +50,7 @@ def _build_relay_endpoint(endpoint: Endpoint[Any, Any]) -> Endpoint[Any, Any]:
 
 RELAY_COUNT_SHARD = _build_relay_endpoint(COUNT_SHARD)
 RELAY_SAMPLE_SHARD = _build_relay_endpoint(SAMPLE_SHARD)
+RELAY_LOCATE_SPANS = _build_relay_endpoint(LOCATE_SPANS)
 RELAY_PIN_SNAPSHOT = _build_relay_endpoint(PIN_SNAPSHOT)
 RELAY_UNPIN_SNAPSHOT = _build_relay_endpoint(UNPIN_SNAPSHOT)
 RELAY_LIST_QUEUE = _build_relay_endpoint(LIST_QUEUE)
@@ -44,6 +60,7 @@ RELAY_RELEASE_KEYS = _build_relay_endpoint(RELEASE_KEYS)
 _RELAY_ENDPOINTS: dict[Endpoint[Any, Any], Endpoint[Any, Any]] = {
     COUNT_SHARD: RELAY_COUNT_SHARD,
     SAMPLE_SHARD: RELAY_SAMPLE_SHARD,
+    LOCATE_SPANS: RELAY_LOCATE_SPANS,
     PIN_SNAPSHOT: RELAY_PIN_SNAPSHOT,
     UNPIN_SNAPSHOT: RELAY_UNPIN_SNAPSHOT,
     LIST_QUEUE: RELAY_LIST_QUEUE,
@@ -53,30 +70,35 @@ _RELAY_ENDPOINTS: dict[Endpoint[Any, Any], Endpoint[Any, Any]] = {
 
 
 def _call_directly(
-    context: ControlContext,
+    rpc: AsyncClient,
     address: NodeAddress,
     endpoint: Endpoint[Request, Response],
     request: Request,
     timeout: float,
+    **options: Any,
 ) -> Awaitable[Response]:
-    if endpoint.name in (COUNT_SHARD.name, SAMPLE_SHARD.name):
-        return context.rpc.call_data(address, endpoint, request, timeout=timeout)
-    return context.rpc.call_control(address, endpoint, request, timeout=timeout)
+    if endpoint.name in (COUNT_SHARD.name, SAMPLE_SHARD.name, LOCATE_SPANS.name):
+        return rpc.call_data(address, endpoint, request, timeout=timeout, **options)
+    return rpc.call_control(address, endpoint, request, timeout=timeout)
 
 
 async def call_source(
-    context: ControlContext,
+    context: RelayContext,
     address: NodeAddress,
     endpoint: Endpoint[Request, Response],
     request: Request,
     timeout: float,
     may_relay: bool,
+    **options: Any,
 ) -> tuple[Response, bool]:
-    """Return the first response and whether it was relayed, or raise the direct call's error."""
-    call = _call_directly(context, address, endpoint, request, timeout)
+    """Return the first response and whether it was relayed, or raise the direct call's error.
+
+    `options` are those of AsyncClient.call_data.
+    """
+    call = _call_directly(context.rpc, address, endpoint, request, timeout, **options)
     may_relay &= time.monotonic() >= _next_relay_times.get(address.cluster, 0.0)
-    members = context.membership.list_members() if may_relay else []
-    relays = [m.address for m in members if m.is_alive and m.node != context.config.node]
+    members = context.members.list_members() if may_relay else []
+    relays = [m.address for m in members if m.is_alive and m.node != context.node]
     if not relays or (relay_endpoint := _RELAY_ENDPOINTS.get(endpoint)) is None:
         return await call, False
     direct = asyncio.ensure_future(call)
@@ -111,7 +133,7 @@ async def call_source(
 def register_relay(context: ControlContext) -> None:
     async def relay_call(endpoint: Endpoint[Any, Any], message: Any, caller: Caller) -> Any:
         arguments = (message.address, endpoint, message.request, message.timeout)
-        return await _call_directly(context, *arguments)
+        return await _call_directly(context.rpc, *arguments)
 
     for endpoint, relay_endpoint in _RELAY_ENDPOINTS.items():
         context.server.register(relay_endpoint, partial(relay_call, endpoint))

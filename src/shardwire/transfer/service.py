@@ -26,6 +26,7 @@ from shardwire.errors import (
     PermissionDeniedError,
     StaleEpochError,
     TransferConflictError,
+    TransferFailedError,
     VersionChangedError,
 )
 from shardwire.limits import (
@@ -328,7 +329,14 @@ class TransferService:
             check_version(spec.name, current, request.if_version)
         partitioning = await resolve_partitioning(context, spec, caller, bool(record.base_hashes))
         record = replace(record, partitioning=partitioning)
-        if previous is None:
+        if request.upload_error is not None:
+            record = replace(record, pin_keys=record.pin_keys[:-1]).update_status(
+                state="failed",
+                error=request.upload_error,
+                error_type=TransferFailedError.__name__,
+                elapsed_seconds=request.upload_seconds,
+            )
+        elif previous is None:
             self._prepare_source(record)
         # A retry that keeps the first attempt's snapshot or time also keeps its order.
         if previous is not None and (previous.snapshot_id is not None or spec.reads_clock):
@@ -343,10 +351,12 @@ class TransferService:
         event = context.audit.build_event(
             caller, "pull", spec.name, transfer_id=request.transfer_id, request=asdict(spec)
         )
+        checkpoint = Checkpoint(request.upload_seconds)
         record = await save_record(
-            context.catalog, record, Checkpoint(), conditions | intents | event
+            context.catalog, record, checkpoint, conditions | intents | event
         )
-        self._supervisor.start_coordinator(record, Checkpoint())
+        if record.is_active:
+            self._supervisor.start_coordinator(record, checkpoint)
         if record.request_key and self._request_budget.record_write(record.request_key):
             context.start_task(self._request_budget.evict_requests())
         return record
@@ -371,7 +381,7 @@ class TransferService:
             owner=previous.status.owner if previous else caller.name,
             attempt=previous.status.attempt + 1 if previous else 1,
             coordinator=context.config.node,
-            start_time=now,
+            start_time=now - request.upload_seconds,
             # A retry never delivers newer rows than the first accepted attempt.
             source_version=previous.status.source_version if previous else None,
         )

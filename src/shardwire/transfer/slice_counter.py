@@ -3,9 +3,11 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
 from itertools import accumulate, pairwise
-from typing import Any, TypeVar, cast
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from shardwire.cluster.tasks import run_all
@@ -16,7 +18,6 @@ from shardwire.errors import (
 )
 from shardwire.model.metadata import NodeAddress
 from shardwire.model.planning import intersect_range
-from shardwire.rpc.endpoint import Endpoint
 from shardwire.scan.fetch import get_count_timeout
 from shardwire.scan.messages import (
     COUNT_SHARD,
@@ -32,19 +33,26 @@ from shardwire.scan.messages import (
     Size,
 )
 from shardwire.scan.pieces import sum_sizes
-from shardwire.scan.sampling import SAMPLE_SHARD, SampleRequest, SampleResponse, ShardSample
+from shardwire.scan.sampling import SAMPLE_SHARD, SampleRequest, ShardSample
 from shardwire.transfer.assignment import GroupedSizes, count_shard_rows
 from shardwire.transfer.messages import Snapshot
 from shardwire.transfer.receiver.messages import Stripe
-from shardwire.transfer.relay import call_source
+from shardwire.transfer.relay import get_relay_context
+from shardwire.transfer.source_holders import Result, SourceHolders
 
 # Passing a few pieces through the coordinator saves each receiver of a small pull a call.
 _MAX_INLINE_PIECE_COUNT = 32
 # A part's size is interpolated within its first and last run, so these must be small shares of it.
 _RUNS_PER_PART = 128
 
-Request = TypeVar("Request", CountRequest, SampleRequest)
-Response = TypeVar("Response", CountResponse, SampleResponse)
+
+@dataclass
+class _SampleDownload:
+    """What has arrived from one holder. Another may divide the same sample into other parts."""
+
+    content: bytearray = field(default_factory=bytearray)
+    checksum: int = 0
+    peak_byte_count: int = 0
 
 
 def build_count_requests(snapshot: Snapshot, destination_node_count: int) -> list[CountRequest]:
@@ -71,17 +79,20 @@ class SliceCounter:
         self._record_progress = record_progress
         self.pieces: dict[SignedShard, tuple[Piece, ...]] = {}
         self._runs: dict[SignedShard, tuple[Size, ...]] = {}
-        self._failure_counts: Counter[int] = Counter()
-        # The complete responses by request. Asking again would count as progress.
-        self._responses: dict[CountRequest | SampleRequest, Any] = {}
+        self.holders = SourceHolders(get_relay_context(context), partial(record_progress, 0.0))
+        # These are by request, without its ticket. Asking again would count as progress.
+        self._counts: dict[CountRequest, CountResponse] = {}
+        self._samples: dict[SampleRequest, ShardSample] = {}
+        self._downloads = defaultdict[tuple[SampleRequest, int], _SampleDownload](_SampleDownload)
 
     @property
     def suspects(self) -> set[int]:
-        return set(self._failure_counts)
+        return set(self.holders.failure_counts)
 
     def discard_responses(self) -> None:
         """Free the samples, once no call that needs them will be repeated."""
-        self._responses.clear()
+        for responses in (self._counts, self._samples, self._downloads):
+            responses.clear()
 
     async def count_shards(self, snapshot: Snapshot) -> list[tuple[Size, ...]]:
         """Return each shard's runs of selected rows, up to `snapshot.limit` rows in all."""
@@ -119,13 +130,12 @@ class SliceCounter:
     ) -> list[ShardSample]:
         """`row_counts` has the selected rows of each shard."""
         bounds = zip(snapshot.shards, pairwise(accumulate(row_counts, initial=0)), strict=True)
-        responses = await run_all(
-            self._poll_shard(snapshot, index, SAMPLE_SHARD, request)
+        return await run_all(
+            self._request_sample(snapshot, index, request)
             for index, (shard, ranks) in enumerate(bounds)
             for request in [SampleRequest(snapshot.ticket, shard, *ranks, stride, tuple(columns))]
             if row_counts[index]
         )
-        return [response.sample for response in responses if response.sample]
 
     async def size_stripes(
         self, snapshot: Snapshot, stripes: Sequence[Stripe], capacities: Mapping[int, int]
@@ -163,7 +173,7 @@ class SliceCounter:
         for index, signed in enumerate(snapshot.shards):
             if signed.shard.row_count and signed not in self._runs:
                 node_indices[signed.shard.manifest_holders[0]].append(index)
-        for node in addresses.keys() - {*snapshot.suspects, *self._failure_counts}:
+        for node in addresses.keys() - {*snapshot.suspects, *self.suspects}:
             for start in range(0, len(node_indices[node]) - 1, MAX_COUNT_BATCH_SIZE):
                 indices = node_indices[node][start : start + MAX_COUNT_BATCH_SIZE]
                 batch = self._count_batch(snapshot, addresses[node], [requests[i] for i in indices])
@@ -175,7 +185,7 @@ class SliceCounter:
     ) -> None:
         """If rows or the node are unavailable, leave the shards to calls that fail over."""
         while requests:
-            first = replace(requests[0], suspects=(*snapshot.suspects, *self._failure_counts))
+            first = replace(requests[0], suspects=(*snapshot.suspects, *self.suspects))
             message = CountBatchRequest(first, tuple(each.shard for each in requests[1:]))
             try:
                 reply = await self._context.rpc.call_data(
@@ -183,7 +193,7 @@ class SliceCounter:
                 )
             except DataUnavailableError as error:
                 if isinstance(error, NodeUnreachableError):
-                    self._failure_counts[address.node] += 1
+                    self.holders.failure_counts[address.node] += 1
                 return
             for request, response in zip(requests, reply.responses, strict=True):
                 if response.is_complete:
@@ -224,39 +234,46 @@ class SliceCounter:
     async def _request_count(
         self, snapshot: Snapshot, index: int, request: CountRequest
     ) -> CountResponse:
-        return await self._poll_shard(snapshot, index, COUNT_SHARD, request)
+        if (key := replace(request, ticket=b"")) not in self._counts:
+            poll_holder = partial(self.holders.poll_holder, snapshot, COUNT_SHARD, request)
+            self._counts[key] = await self._try_holders(snapshot, index, poll_holder)
+        return self._counts[key]
 
-    async def _poll_shard(
+    async def _request_sample(
+        self, snapshot: Snapshot, index: int, request: SampleRequest
+    ) -> ShardSample:
+        key = replace(request, ticket=b"")
+
+        async def download_sample(address: NodeAddress) -> ShardSample:
+            download = self._downloads[key, address.node]
+            while True:
+                message = replace(request, offset=len(download.content))
+                response = await self.holders.poll_holder(snapshot, SAMPLE_SHARD, message, address)
+                if download.content and response.checksum != download.checksum:
+                    download.content.clear()
+                    continue
+                download.content += response.page
+                download.checksum = response.checksum
+                if len(download.content) >= response.byte_count:
+                    del self._downloads[key, address.node]
+                    return msgpack.decode(download.content, type=ShardSample)
+                if len(download.content) > download.peak_byte_count:
+                    download.peak_byte_count = len(download.content)
+                    self._record_progress(0.0)
+
+        if key not in self._samples:
+            self._samples[key] = await self._try_holders(snapshot, index, download_sample)
+        return self._samples[key]
+
+    async def _try_holders(
         self,
         snapshot: Snapshot,
         index: int,
-        endpoint: Endpoint[Request, Response],
-        request: Request,
-    ) -> Response:
-        """Poll the holders of the shard's manifest, one after another, until one has completed."""
-        key = replace(request, ticket=b"")
-        if key in self._responses:
-            return cast(Response, self._responses[key])
-        addresses = {address.node: address for address in snapshot.addresses}
-        holders = [node for node in request.shard.shard.manifest_holders if node in addresses]
-        holders.sort(key=lambda node: (node in snapshot.suspects, self._failure_counts[node]))
-        causes = []
-        for node in holders:
-            request = replace(request, suspects=(*snapshot.suspects, *self._failure_counts))
-            timeout = get_count_timeout(self._failure_counts[node])
-            may_relay = self._failure_counts[node] > 0
-            try:
-                while True:
-                    response, _ = await call_source(
-                        self._context, addresses[node], endpoint, request, timeout, may_relay
-                    )
-                    if response.is_complete or response.is_progressing:
-                        self._record_progress(0.0)
-                    if response.is_complete:
-                        self._responses[key] = response
-                        return response
-            except DataUnavailableError as error:
-                causes.append(str(error))
-                if isinstance(error, NodeUnreachableError):
-                    self._failure_counts[node] += 1
-        raise DataUnavailableError(f"source shard {index} is unavailable: {'; '.join(causes)}")
+        call_holder: Callable[[NodeAddress], Awaitable[Result]],
+    ) -> Result:
+        try:
+            result = await self.holders.try_holders(snapshot, snapshot.shards[index], call_holder)
+        except DataUnavailableError as error:
+            raise DataUnavailableError(f"source shard {index} is unavailable: {error}") from None
+        self._record_progress(0.0)
+        return result

@@ -130,6 +130,10 @@ def _get_pin_id(caller: Caller, pin_key: str) -> str:
     return get_caller_prefix(caller) + pin_key
 
 
+def limit_pin_ttl(ttl: float, caller: Caller) -> float:
+    return min(ttl, messages.MAX_JOB_PIN_TTL_SECONDS) if caller.job else ttl
+
+
 def _build_pin(request: PinRequest, caller: Caller) -> Pin:
     validate_name("array", request.array)
     validate_name("transfer", request.transfer_id)
@@ -140,7 +144,7 @@ def _build_pin(request: PinRequest, caller: Caller) -> Pin:
         id=_get_pin_id(caller, request.pin_key),
         array=request.array,
         version_id=request.version_id or "",
-        ttl=min(request.ttl, messages.MAX_JOB_PIN_TTL_SECONDS) if caller.job else request.ttl,
+        ttl=limit_pin_ttl(request.ttl, caller),
         holder=caller.name,
         transfer_id=request.transfer_id,
         columns=request.columns,
@@ -370,9 +374,9 @@ class SourceService:
             pin = decode_record(entry.value, Pin)
             if pin.is_second_copy and not request.force:
                 raise InvalidRequestError(
-                    f"pin {pin.id!r} is the second copy of transfer {pin.transfer_id!r} until "
-                    f"cluster {pin.holder!r} has replicated it; pass force=True or --force to "
-                    "release it, at the risk of losing rows there"
+                    f"transfer {pin.transfer_id!r} may have committed, and pin {pin.id!r} is the "
+                    f"second copy until cluster {pin.holder!r} has replicated it; pass force=True "
+                    "or --force to release it, at the risk of losing rows there"
                 )
             unchanged = Transaction({entry.key: entry.revision})
             event = self._context.audit.build_event(

@@ -34,7 +34,7 @@ from shardwire.transfer.messages import (
     Snapshot,
     UnpinRequest,
 )
-from shardwire.transfer.relay import call_source
+from shardwire.transfer.relay import call_source, get_relay_context
 from shardwire.transfer.shared_call import SharedCall
 
 _NODE_ERRORS = (NodeUnreachableError, CatalogUnavailableError, OutcomeUnknownError)
@@ -149,7 +149,7 @@ class SourceClient:
         may_relay = self._failure_count >= _RELAY_FAILURE_COUNT
         try:
             response, is_relayed = await call_source(
-                self._context, address, endpoint, request, timeout, may_relay
+                get_relay_context(self._context), address, endpoint, request, timeout, may_relay
             )
         except VersionMismatchError as error:
             # One node may have missed an upgrade.

@@ -10,6 +10,7 @@ from msgspec import Struct, field
 from shardwire.catalog import Transaction
 from shardwire.cluster.members import Member
 from shardwire.model.metadata import Shard
+from shardwire.transfer.arrivals import MAX_REPEAT_COUNT
 from shardwire.transfer.assignment import GroupedSizes
 from shardwire.transfer.coordinator.events import Command, Key, SliceCount
 from shardwire.transfer.messages import Snapshot
@@ -32,8 +33,6 @@ RETRY_SECONDS = 0.1
 RENEWAL_SECONDS = 2.0
 # A restarted receiver keeps its sealed chunks, so waiting for it beats copying its rows again.
 RESTART_WAIT_SECONDS = 10.0
-# Work that is repeated this many times no longer counts as progress.
-MAX_REPEAT_COUNT = 3
 # Polls, retries and checkpoints have intervals of this fraction of the time that they have lasted.
 INTERVAL_FRACTION = 0.02
 _MAX_QUEUED_WRITE_SECONDS = 300.0

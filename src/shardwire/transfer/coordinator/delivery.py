@@ -36,9 +36,11 @@ def stream_and_commit(attempt: Attempt) -> None:
     if has_last_rows := not holdings.missing and not publication.is_delivered:
         attempt.finish_phase(_get_last_phase(record))
     publication.is_delivered = not holdings.missing
-    is_committing = record.needs_copies and (
-        publication.has_tried_commit
-        or (needs_pin and (publication.is_delivered or _is_nearly_delivered(attempt)))
+    # From this phase on, the source's operator can no longer cancel the pull.
+    is_committing = publication.has_tried_commit or (
+        publication.is_delivered and not holdings.unreplicated_starts
+        if replicas > 1
+        else publication.is_delivered or _is_nearly_delivered(attempt)
     )
     shuffling.finish_staging(attempt, holdings)
     pinning.renew_pin(attempt, "committing" if is_committing else "sending")
@@ -46,10 +48,10 @@ def stream_and_commit(attempt: Attempt) -> None:
     if has_last_rows and replicas == 1:
         reservations.prepare_confirmation(attempt)
     shards = assembling.list_shards(attempt, assemblies) if publication.is_delivered else None
-    has_second_copy = not needs_pin or attempt.pin.phase == "committing"
+    is_confirmed = attempt.pin.phase == "committing"
     if shards is not None and needs_pin and record.shuffle is not None:
         shards = shards if planning.reserve_copies(attempt, holdings) else None
-    if shards is None or not has_second_copy or publication.grant_conditions is None:
+    if shards is None or not is_confirmed or publication.grant_conditions is None:
         publication.ready_time = None
     elif attempt.can_issue(RECORD_KEY):
         attempt.record_step("ready")

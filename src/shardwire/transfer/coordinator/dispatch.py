@@ -7,6 +7,7 @@ from itertools import accumulate
 from msgspec.structs import replace
 
 from shardwire.model.planning import intersect_range
+from shardwire.transfer.arrivals import MAX_REPEAT_COUNT
 from shardwire.transfer.assignment import count_shard_rows
 from shardwire.transfer.coordinator import (
     balancing,
@@ -17,7 +18,6 @@ from shardwire.transfer.coordinator import (
     shuffling,
 )
 from shardwire.transfer.coordinator.attempt import (
-    MAX_REPEAT_COUNT,
     RENEWAL_SECONDS,
     Attempt,
     Holdings,
@@ -45,8 +45,6 @@ _UNEVEN_SHARE_FACTOR = 1.15
 _RATE_DECAY_SECONDS = 5.0
 # Far below the gap between polls after which a receiver stops its jobs.
 _MAX_POLL_PAUSE_SECONDS = 4.0
-# Less than one deferral adds to limit_seconds, and more than admitted requests add.
-_MIN_WAIT_SECONDS = 0.05
 # The copies of a slice of this size delay no call on any link.
 _MAX_SMALL_SLICE_BYTES = 64 << 10
 
@@ -279,17 +277,7 @@ def _record_progress(attempt: Attempt, node: int, previous: Receiver, receiver: 
         row_count = attempt.inherited.row_counts.get(node, 0)
     if status.count_rows() > row_count:
         attempt.record_progress(status.idle_seconds or 0.0)
-    elif status.idle_seconds is not None and _is_waiting(previous.status, status):
+    elif status.idle_seconds is not None and status.is_waiting:
         attempt.record_wait(node, status.idle_seconds)
     elif status.idle_seconds is not None:
         attempt.record_activity(status.idle_seconds)
-
-
-def _is_waiting(previous: ReceiverStatus, status: ReceiverStatus) -> bool:
-    """Return whether senders keep deferring the node's requests, which is no repeated work."""
-    before, after = (
-        each.limit_seconds.get("cap", 0.0) + each.limit_seconds.get("queue", 0.0)
-        for each in (previous, status)
-    )
-    # The sums decay, so a deferral can also leave them lower.
-    return after != before and after > _MIN_WAIT_SECONDS

@@ -25,7 +25,8 @@ def get_max_ttl(record: TransferRecord) -> float:
 
 def _get_ttl(record: TransferRecord, phase: PinPhase) -> float:
     ttl = record.stall_timeout + _TTL_MARGIN_SECONDS
-    return max(ttl, SECOND_COPY_TTL_SECONDS) if phase in ("committing", "committed") else ttl
+    is_second_copy = phase == "committed" or (phase == "committing" and record.needs_copies)
+    return max(ttl, SECOND_COPY_TTL_SECONDS) if is_second_copy else ttl
 
 
 def accept_transfer(attempt: Attempt) -> None:

@@ -22,6 +22,7 @@ from shardwire.catalog import Transaction
 from shardwire.cluster.membership import CHANGE_KEY
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, InvalidRequestError
 from shardwire.scan.pieces import sum_sizes
+from shardwire.transfer.arrivals import MAX_REPEAT_COUNT
 from shardwire.transfer.assignment import (
     MARGIN_BYTES,
     GroupedSizes,
@@ -34,7 +35,6 @@ from shardwire.transfer.assignment import (
 )
 from shardwire.transfer.coordinator import events, reporting, reservations
 from shardwire.transfer.coordinator.attempt import (
-    MAX_REPEAT_COUNT,
     RENEWAL_SECONDS,
     RETRY_SECONDS,
     Attempt,

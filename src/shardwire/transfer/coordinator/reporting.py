@@ -6,11 +6,11 @@ from msgspec.structs import asdict, replace
 
 from shardwire.catalog import Transaction
 from shardwire.model.metadata import Shard
+from shardwire.transfer.arrivals import MAX_REPEAT_COUNT
 from shardwire.transfer.assignment import list_stripes
 from shardwire.transfer.coordinator import events, reservations
 from shardwire.transfer.coordinator.attempt import (
     INTERVAL_FRACTION,
-    MAX_REPEAT_COUNT,
     RENEWAL_SECONDS,
     Attempt,
     get_queued_write_seconds,

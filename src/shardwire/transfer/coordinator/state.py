@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from shardwire import errors
 from shardwire.cluster.members import Member
+from shardwire.transfer.arrivals import MAX_REPEAT_COUNT
 from shardwire.transfer.coordinator import (
     assembling,
     delivery,
@@ -35,7 +36,6 @@ from shardwire.transfer.coordinator import (
 )
 from shardwire.transfer.coordinator.attempt import (
     INTERVAL_FRACTION,
-    MAX_REPEAT_COUNT,
     RETRY_SECONDS,
     Attempt,
     Backoff,

@@ -129,6 +129,7 @@ class AssignedWork:
                 limit_seconds=dict(reception.times.limit_seconds),
                 slow_sender=reception.times.find_slow_sender(),
                 idle_seconds=reception.progress_time and time.monotonic() - reception.progress_time,
+                is_waiting=reception.is_waiting,
                 fault=reception.fault,
                 is_full=reception.is_full,
                 link_incarnations=ledger.link_incarnations,

@@ -174,6 +174,8 @@ class ReceiverStatus(Struct, frozen=True, array_like=True):
     slow_sender: int | None = None
     # None if nothing has arrived since the receiver started or resumed the attempt.
     idle_seconds: float | None = None
+    # Whether that idle time began with a wait for healthy senders, which is no repeated work.
+    is_waiting: bool = False
     # The latest fault that the receiver is retrying, and whether it is a lack of memory.
     fault: str | None = None
     is_full: bool = False

@@ -339,7 +339,7 @@ class PullJob(StreamJob[_Stream]):
         self._require_needed()
         self._stream_scheduler.record_response(self)
         if is_progressing:
-            self._reception.progress_time = time.monotonic()
+            self._reception.record_activity()
 
     def _create_scheduler(self) -> None:
         listed = {start: pieces or () for start, pieces in sorted(self._pieces.items())}

@@ -4,7 +4,7 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 
 from shardwire.bulk.pool import BulkProcessError
 from shardwire.context import WorkerContext
@@ -17,6 +17,7 @@ from shardwire.errors import (
 )
 from shardwire.scan.receiving import FETCH_TIMEOUT_SECONDS
 from shardwire.scan.stream_scheduler import StreamScheduler
+from shardwire.transfer.arrivals import Arrivals
 from shardwire.transfer.receiver.ledger import Ledger
 from shardwire.transfer.receiver.messages import Assignment
 from shardwire.transfer.receiver.stream_times import StreamTimes
@@ -49,6 +50,8 @@ class Reception:
         # ReceiverStatus.lost_rows, by the first slice row of their source shard.
         self.lost_rows: dict[int, list[tuple[int, int]]] = {}
         self.progress_time: float | None = None
+        # Whether a wait set `progress_time`, as opposed to work that a restart would repeat.
+        self.is_waiting = False
         self.fault: str | None = None
         self.is_full = False
         # Every holder would raise it again, so the next poll raises it and ends the transfer.
@@ -59,22 +62,27 @@ class Reception:
         self._outage_time: float | None = None
         # The latest wait, unless a request has gone unanswered since.
         self._wait_time: float | None = None
-        self._peak_unsealed_bytes: Counter[object] = Counter()
+        self._arrivals = Arrivals()
+
+    def record_activity(self) -> None:
+        """Record a step that a restart would repeat."""
+        self.progress_time, self.is_waiting = time.monotonic(), False
 
     def record_seal(self) -> None:
-        self.progress_time, self._degraded_time, self.is_full = time.monotonic(), -math.inf, False
-        self._outage_time = None
-        self._peak_unsealed_bytes.clear()
+        self.record_activity()
+        self._degraded_time, self._outage_time, self.is_full = -math.inf, None, False
+        self._arrivals.clear()
 
-    def record_unsealed_bytes(self, job_key: object, byte_count: int) -> None:
-        """A slow chunk is no stall. Only a new maximum counts, so retries are not progress."""
-        if byte_count > self._peak_unsealed_bytes[job_key]:
-            self._peak_unsealed_bytes[job_key], self.progress_time = byte_count, time.monotonic()
+    def record_unsealed_bytes(self, key: Hashable, byte_count: int) -> None:
+        """A slow chunk is no stall."""
+        if self._arrivals.record_bytes(key, byte_count):
+            self.record_activity()
 
     def record_wait(self, now: float) -> None:
         """A wait for a stream, a healthy sender or the operator's cap is no stall."""
         if self._outage_time is not None:
             return
+        self.is_waiting = True
         if now > self._degraded_time:
             self.progress_time = now
         elif self._wait_time and self.progress_time and self._degraded_time < math.inf:

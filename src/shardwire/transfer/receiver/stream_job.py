@@ -1,4 +1,4 @@
-"""What pulls and copies do about a stream's header, heartbeats, silence, deferral and errors."""
+"""What pulls, copies and exchanges do about a stream's header, silence, deferral and errors."""
 
 import logging
 import time
@@ -91,6 +91,10 @@ class StreamJob(FetchJob, Generic[Request]):
     def _record_response(self, stream: Request) -> None:
         self._stream_scheduler.record_response(self)
 
+    def _record_unsealed_bytes(self) -> None:
+        byte_count = sum(each.unsealed_bytes for each in self._streams)
+        self._reception.record_unsealed_bytes(self, byte_count)
+
     def _get_request_bytes(self) -> int:
         """Return the size up to which a request names further chunks."""
         lease_bytes = self._stream_rate * LEASE_SECONDS * _LEASES_PER_REQUEST
@@ -109,7 +113,7 @@ class StreamJob(FetchJob, Generic[Request]):
             if handle.received_bytes > activity.received_bytes:
                 self._record_response(stream)
             policy.record_bytes(activity, handle.received_bytes, now)
-        reception.record_unsealed_bytes(self, sum(each.unsealed_bytes for each in self._streams))
+        self._record_unsealed_bytes()
         for stream in (each for each in self._streams if each.expects_chunks):
             if not stream.is_hedged and policy.should_hedge(stream.activity, now):
                 stream.is_hedged = True

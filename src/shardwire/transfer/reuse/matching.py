@@ -1,9 +1,10 @@
 """A worker's part of the search: it locates one base shard's spans, and links their extents."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -11,26 +12,22 @@ import numpy as np
 
 from shardwire.arrays.layout import MAX_EXTENT_ROWS
 from shardwire.arrays.placement import SCATTER_WIDTH
-from shardwire.concurrency.thread_pool import ThreadPool
+from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.jobs import Lease, register_job
 from shardwire.manifest.provenance import Span, list_spans
 from shardwire.manifest.storage import load_manifest
 from shardwire.model.metadata import Extent
-from shardwire.scan.holders import try_holders
-from shardwire.scan.locating_messages import (
-    LOCATE_SPANS,
-    LOCATE_TIMEOUT_SECONDS,
-    MAX_LOCATED_SPAN_COUNT,
-    LocateRequest,
-    Location,
-    Patch,
-)
+from shardwire.rpc.async_client import AsyncClient
+from shardwire.scan.locating_messages import MAX_LOCATED_SPAN_COUNT, LocateRequest, Location, Patch
+from shardwire.scan.messages import COUNT_SHARD, CountRequest
+from shardwire.transfer.relay import RelayContext
 from shardwire.transfer.reuse import messages
 from shardwire.transfer.reuse.links import LinkPlan, build_link, get_linker
 from shardwire.transfer.reuse.messages import LinkedRun, Match, MatchRequest, Route
 from shardwire.transfer.reuse.patches import SpanPatch
+from shardwire.transfer.source_holders import SourceHolders
 
 # A Match is cut at this many of its largest gaps, and at as many even intervals.
 _CUT_COUNT = 16
@@ -83,7 +80,8 @@ def _match_shard(context: WorkerContext, request: MatchRequest, lease: Lease) ->
     manifest, intent_id, links = load_manifest(context, request.shard), request.link_intent_id, {}
     extents = list(manifest)
     if request.start_row is None:
-        located = _locate_spans(context, request, _list_known_spans(extents), lease)
+        search = _locate_spans(context, request, _list_known_spans(extents), lease)
+        located = asyncio.run_coroutine_threadsafe(search, context.server.get_loop()).result()
         for index in sorted(located):
             links[extents[index].id] = _plan_link(intent_id, extents[index], located[index])
     else:
@@ -94,23 +92,23 @@ def _match_shard(context: WorkerContext, request: MatchRequest, lease: Lease) ->
     return _summarize_links(request, links, holders)
 
 
-def _locate_spans(
+@cache
+def _get_relay_context(context: WorkerContext) -> RelayContext:
+    return RelayContext(AsyncClient(context.credentials), context.directory, context.config.node)
+
+
+async def _locate_spans(
     context: WorkerContext, request: MatchRequest, spans: Sequence[_BaseSpan], lease: Lease
 ) -> dict[int, dict[int, _LocatedSpan]]:
     """Return the spans that the slice has, by extent index and first row."""
-    addresses, suspects = {each.node: each for each in request.addresses}, set(request.suspects)
     located: dict[int, dict[int, _LocatedSpan]] = {}
     patch_bytes = 0
 
-    def locate_on_holder(message: LocateRequest, node: int) -> list[Location | None]:
-        while True:
-            lease.require_valid()
-            arguments = (addresses[node], LOCATE_SPANS, message)
-            response, _ = context.rpc.call(*arguments, timeout=LOCATE_TIMEOUT_SECONDS)
-            if response.is_progressing:
-                lease.record_progress()
-            if response.locations:
-                return response.locations
+    def record_progress() -> None:
+        lease.require_valid()
+        lease.record_progress()
+
+    holders = SourceHolders(_get_relay_context(context), record_progress)
 
     def add_location(route: Route, base: _BaseSpan, location: Location) -> None:
         nonlocal patch_bytes
@@ -125,15 +123,16 @@ def _locate_spans(
             )
             located.setdefault(base.extent_index, {})[base.first_row] = item
 
-    def follow_route(route: Route) -> None:
-        holders = [node for node in route.shard.shard.manifest_holders if node in addresses]
+    async def follow_route(route: Route) -> None:
         index, stop, count = route.first_span, route.last_span + 1, MAX_LOCATED_SPAN_COUNT
         with suppress(DataUnavailableError):
+            # This request has a short timeout, so it soon shows which holder needs a relay.
+            probe = CountRequest(request.ticket, route.shard, 0, 0)
+            poll_holder = partial(holders.poll_holder, request, COUNT_SHARD, probe)
+            await holders.try_holders(request, route.shard, poll_holder, round_count=2)
             while batch := spans[index : min(stop, index + count)]:
-                message = LocateRequest(
-                    request.ticket, route.shard, [each.span for each in batch], request.suspects
-                )
-                locations = try_holders(holders, suspects, partial(locate_on_holder, message))
+                message = LocateRequest(request.ticket, route.shard, [each.span for each in batch])
+                locations = await holders.locate_spans(request, message)
                 # The source discards the patches that its reply has no room for.
                 index, count = (
                     index + len(locations),
@@ -143,8 +142,7 @@ def _locate_spans(
                     if location is not None:
                         add_location(route, base, location)
 
-    with ThreadPool(SCATTER_WIDTH, "locate") as pool:
-        list(pool.map(follow_route, request.routes))
+    await map_concurrently(follow_route, request.routes, SCATTER_WIDTH)
     return located
 
 

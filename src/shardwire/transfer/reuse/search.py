@@ -22,13 +22,7 @@ from shardwire.model.metadata import Shard, Version, get_original_id
 from shardwire.model.planning import compute_overlaps
 from shardwire.model.schema import deserialize_schema, get_field_id
 from shardwire.model.statement_time import bind_time
-from shardwire.scan.locating_messages import (
-    LOCATE_SPANS,
-    LOCATE_TIMEOUT_SECONDS,
-    MAX_LOCATED_SPAN_COUNT,
-    LocateRequest,
-    Location,
-)
+from shardwire.scan.locating_messages import MAX_LOCATED_SPAN_COUNT, LocateRequest, Location
 from shardwire.scan.messages import Size
 from shardwire.system.checksum import compute_checksum
 from shardwire.transfer.assignment import count_shard_rows
@@ -261,20 +255,12 @@ class ReuseSearch:
 
     async def _locate_probes(self, shard_index: int, spans: list[Span]) -> list[int]:
         """Return the indices of the spans that the source shard has."""
-        snapshot, suspects = self._snapshot, self._list_suspects()
-        shard, positions = snapshot.shards[shard_index], list[Location | None]()
-        addresses = {address.node: address for address in snapshot.addresses}
-        holders = [node for node in shard.shard.manifest_holders if node in addresses]
-        for node in sorted(holders, key=suspects.__contains__):
-            with suppress(DataUnavailableError):
-                while batch := spans[len(positions) :][:MAX_LOCATED_SPAN_COUNT]:
-                    request = LocateRequest(snapshot.ticket, shard, batch, suspects, is_probe=True)
-                    response = await self._context.rpc.call_data(
-                        addresses[node], LOCATE_SPANS, request, timeout=LOCATE_TIMEOUT_SECONDS
-                    )
-                    positions += response.locations
-                    if response.is_progressing:
-                        self._record_progress(0.0)
+        snapshot, positions = self._snapshot, list[Location | None]()
+        shard = snapshot.shards[shard_index]
+        with suppress(DataUnavailableError):
+            while batch := spans[len(positions) :][:MAX_LOCATED_SPAN_COUNT]:
+                request = LocateRequest(snapshot.ticket, shard, batch, is_probe=True)
+                positions += await self._counter.holders.locate_spans(snapshot, request)
         return [index for index, position in enumerate(positions) if position is not None]
 
     async def _match_shard(self, request: MatchRequest) -> Match:

@@ -5,7 +5,6 @@ assignment and a restart need no code of their own. The ledger's lock guards all
 """
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, Future
@@ -79,7 +78,7 @@ class ShuffleWork(AssignedWork):
         self.ledger.report_seal = self._handle_seal
         self._context = context
         self._executor = executor
-        self._exchange = Exchange(context, self.ledger, self.reception.intent_id, stream_scheduler)
+        self._exchange = Exchange(self.reception)
         self._queue = deque[_Task]()
         self._running: dict[_Task, FragmentFetch] = {}
         # For the digest of a complete staged stripe, whether all its extents are split.
@@ -120,9 +119,10 @@ class ShuffleWork(AssignedWork):
         if self._list_missing_stripes():
             await asyncio.wait([asyncio.wrap_future(self._completion)], timeout=max(0.0, timeout))
             timeout = 0.0
-        if self._running and not self._has_failed:
-            # A large sort, or a wait for the threads of other pulls, is no stall.
-            self.reception.progress_time = time.monotonic()
+        with self.ledger.lock, self.reception.stream_scheduler.lock:
+            if not self._has_failed and any(each.is_done for each in self._running.values()):
+                # A large sort, or a wait for the threads of other pulls, is no stall.
+                self.reception.record_activity()
         status = await super().wait_for_status(timeout)
         # A staged stripe is complete only as fragments. Every holder's have the same rows.
         staged = {
@@ -139,7 +139,7 @@ class ShuffleWork(AssignedWork):
         has_changed = staged_nodes != self._get_tasks().staged_nodes
         for task, fetch in self._running.items():
             if has_changed or self.ledger.find_stripe(task.start) not in assignment.pulls:
-                fetch.abort()
+                self._exchange.abort_fetch(fetch)
 
     def _list_extents(self, stripe: Stripe) -> list[Extent]:
         with self.ledger.lock:
