@@ -8,7 +8,6 @@ import pytest
 import shardwire
 from shardwire.errors import (
     ErrorReason,
-    InvalidRequestError,
     NodeUnreachableError,
     TransferFailedError,
 )

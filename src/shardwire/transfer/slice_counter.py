@@ -271,9 +271,7 @@ class SliceCounter:
         index: int,
         call_holder: Callable[[NodeAddress], Awaitable[Result]],
     ) -> Result:
-        try:
-            result = await self.holders.try_holders(snapshot, snapshot.shards[index], call_holder)
-        except DataUnavailableError as error:
-            raise DataUnavailableError(f"source shard {index} is unavailable: {error}") from None
+        shard, subject = snapshot.shards[index], f"source shard {index} is unavailable"
+        result = await self.holders.try_holders(snapshot, shard, call_holder, subject)
         self._record_progress(0.0)
         return result

@@ -7,6 +7,7 @@ from typing import Protocol, TypeVar
 
 from msgspec.structs import replace
 
+from shardwire.cluster.holder_errors import combine_holder_errors
 from shardwire.errors import DataUnavailableError, NodeUnreachableError
 from shardwire.model.metadata import NodeAddress
 from shardwire.rpc.endpoint import Endpoint
@@ -54,21 +55,22 @@ class SourceHolders:
         source: SourceNodes,
         shard: SignedShard,
         call_holder: Callable[[NodeAddress], Awaitable[Result]],
+        subject: str = "",
         round_count: int = 1,
     ) -> Result:
         """Call the holders of the shard's manifest, one after another, until one succeeds."""
         addresses = {address.node: address for address in source.addresses}
         holders = [node for node in shard.shard.manifest_holders if node in addresses]
         holders.sort(key=lambda node: (node in source.suspects, self.failure_counts[node]))
-        causes = []
+        errors: dict[int, Exception] = {}
         for node in holders * round_count:
             try:
                 return await call_holder(addresses[node])
             except DataUnavailableError as error:
-                causes.append(str(error))
+                errors[node] = error
                 if isinstance(error, NodeUnreachableError):
                     self.failure_counts[node] += 1
-        raise DataUnavailableError("; ".join(causes))
+        raise combine_holder_errors(errors, subject)
 
     async def poll_holder(
         self,
