@@ -72,3 +72,12 @@ def test_silent_requests_delay_no_other_link_or_kind_of_job(start_job, job_type,
     wait_until(lambda: len(silent.thread_ids) == scheduler._max_step_count)
     _, job = start_job(job_type, cluster)
     wait_until(lambda: len(job.thread_ids) >= job.link.plan.stream_count, 10)
+
+
+def test_silent_jobs_delay_no_other_job_of_their_kind(start_job):
+    """HT2: as do pulls that wait for one paused node of a source."""
+    scheduler, silent = start_job(HedgingJob)
+    wait_until(lambda: len(silent.thread_ids) == scheduler._max_step_count)
+    _, job = start_job(HedgingJob)
+    wait_until(lambda: job.thread_ids, 10)
+    assert len(silent.thread_ids) == scheduler._max_step_count

@@ -88,7 +88,7 @@ SAMPLE = {
     ("keyed", "upload", "cut_source"),
     ("sorted", "sample", "reset_connections"),
     ("partitioned", "sort", "cut_all_briefly"),
-    ("refresh", "locate", "pause_sender"),
+    ("refresh", "locate", "pause_receiver"),
     ("filtered", "commit", "cut_source"),
     ("filtered", "replication", "slow_links"),
 }

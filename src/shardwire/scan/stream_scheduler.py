@@ -15,6 +15,8 @@ from shardwire.scan.link import Link, compute_max_streams
 _TICK_SECONDS = 0.05
 _UNSCALED_JOB_COUNT = 3
 _MAX_DELAY_SECONDS = 3.0
+# Four intervals of a sender's heartbeats.
+_MAX_SILENT_TICKS = 20
 
 Step = Callable[[], None]
 
@@ -32,8 +34,14 @@ class FetchJob(ABC):
         self.link = link
         # The running requests that count toward the link's stream limit.
         self.stream_count: float = 0
-        # Its jobs share a limit on steps, so silent requests delay no other link or kind of job.
-        self.group = link, type(self)
+        # For how long the job has had steps since its last response.
+        self.silent_ticks = 0
+        self.is_silent = False
+
+    @property
+    def group(self) -> Hashable:
+        """Its jobs share a limit on steps, so silent requests delay no job that gets answers."""
+        return self.link, type(self), self.is_silent
 
     @abstractmethod
     def start_step(self, has_free_stream: bool) -> Step | None:
@@ -62,6 +70,7 @@ class StreamScheduler:
     def record_response(self, job: FetchJob) -> None:
         """Record that the cluster of `job` has sent a reply, a heartbeat or bytes."""
         self._responsive_links.add(job.link)
+        job.silent_ticks = 0
 
     def get_link(self, cluster: str) -> Link:
         return self._links.get(cluster) or self._links.setdefault(cluster, Link(self._core_count))
@@ -152,5 +161,10 @@ class StreamScheduler:
         """A wait for a step counts only up to the cluster's last response."""
         responsive_links, self._responsive_links = self._responsive_links, set()
         for job in self._jobs:
-            is_queued = self._is_full(job) and not self._step_counts[job]
+            job.silent_ticks += bool(step_count := self._step_counts[job])
+            if job.is_silent != (job.silent_ticks > _MAX_SILENT_TICKS):
+                self._add_steps(job, -step_count)
+                job.is_silent = not job.is_silent
+                self._add_steps(job, step_count)
+            is_queued = self._is_full(job) and not (step_count or job.is_silent)
             job.check_timers(is_queued and job.link in responsive_links)

@@ -170,12 +170,21 @@ class Nodes(Struct, kw_only=True):
     loss_counts: Mapping[int, int]
 
 
+class StalledStripe(NamedTuple):
+    """A stripe that was taken from a node which received no more of it."""
+
+    move_count: int = 0
+    # The most rows that any of those nodes had.
+    row_count: int = 0
+
+
 class Delivery(Struct):
     # By node. A successor has no entry until the node has answered.
     receivers: dict[int, Receiver] = {}
     holdings: Holdings = Holdings()
     # By start, the node that receives each missing stripe from the source.
     pullers: Mapping[int, int] = {}
+    stalled_stripes: Mapping[int, StalledStripe] = {}
     assignment_count: int = 0
     lost_wire_bytes: int = 0
 
@@ -297,6 +306,10 @@ class Attempt(Struct, kw_only=True):
             timers.progress_time, timers.has_progressed = time, True
         if not is_revocable:
             timers.revocable_seconds = min(timers.revocable_seconds, timers.progress_time - time)
+
+    def pause_stall_timer(self, seconds: float, age_seconds: float) -> None:
+        """Record `seconds` of repeated work, which the timer neither counts nor restarts for."""
+        self.reset_stall_timer(max(age_seconds, self.now - self.timers.progress_time - seconds))
 
     def record_step(self, step: object) -> None:
         """Record a step toward a publication. Its repetition is no progress."""

@@ -12,7 +12,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from operator import itemgetter
 
-from shardwire.transfer.coordinator.attempt import Attempt, Holdings
+from shardwire.transfer.coordinator.attempt import Attempt, Holdings, StalledStripe
 from shardwire.transfer.receiver.messages import MIN_POLL_SECONDS, ReceiverStatus, Stripe
 
 # A move of a started stripe discards rows, and rests on estimates. It must gain this factor.
@@ -158,10 +158,22 @@ def _move_stripes(
         if ranked := [(rank, s) for s in stripes if (rank := rank_move(helper, s))]:
             _, stripe = max(ranked, key=lambda item: item[0])
             node = pullers.pop(stripe.start)
+            if _has_lost_source(attempt, node, helper):
+                _record_stalled_stripe(attempt, node, stripe)
             queues[node].remove(stripe)
             queues[helper].append(stripe)
             ends[node] = estimate_end(node)
             helpers.append(helper)
+
+
+def _record_stalled_stripe(attempt: Attempt, node: int, stripe: Stripe) -> None:
+    stalled, status = attempt.delivery.stalled_stripes, attempt.get_status(node)
+    move_count, row_count = stalled.get(stripe.start, StalledStripe())
+    row_count = max(row_count, stripe.row_count - status.count_missing_rows(stripe))
+    attempt.delivery.stalled_stripes = {
+        **stalled,
+        stripe.start: StalledStripe(move_count + 1, row_count),
+    }
 
 
 def _may_take_over(attempt: Attempt, helper: int, queue: list[Stripe], stripe: Stripe) -> bool:

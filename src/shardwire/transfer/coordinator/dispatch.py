@@ -22,6 +22,7 @@ from shardwire.transfer.coordinator.attempt import (
     Attempt,
     Holdings,
     Receiver,
+    StalledStripe,
 )
 from shardwire.transfer.coordinator.events import RECORD_KEY
 from shardwire.transfer.coordinator.holdings import list_lost_link_holders
@@ -236,7 +237,10 @@ def record_report(
     if status.serving_nodes:
         times = dict.fromkeys(status.serving_nodes, receiver.report_time)
         attempt.nodes.serving_times = {**attempt.nodes.serving_times, **times}
-    _record_progress(attempt, node, previous, receiver)
+    if not _is_repeating_rows(attempt, previous, receiver):
+        _record_progress(attempt, node, previous, receiver)
+    elif (idle_seconds := status.idle_seconds) is not None:
+        attempt.pause_stall_timer(receiver.report_time - idle_seconds - start_time, idle_seconds)
 
 
 def _get_poll_pause_seconds(attempt: Attempt) -> float:
@@ -265,6 +269,29 @@ def _add_rate_sample(previous: Receiver, receiver: Receiver, seconds: float) -> 
         pull_seconds=weight * previous.pull_seconds + seconds,
         stalled_seconds=min(previous.stalled_seconds + seconds, max_stalled_seconds),
     )
+
+
+def _is_repeating_rows(attempt: Attempt, previous: Receiver, receiver: Receiver) -> bool:
+    """Return whether the node only receives rows of stalled stripes that another has had.
+
+    Their other rows may be unreachable for every node. Only the first to take over may have found
+    a better link, so the rows that it seals count.
+    """
+    stalled, assignment = attempt.delivery.stalled_stripes, receiver.assignment
+    if not stalled or assignment is None or assignment.copies:
+        return False
+    before, after, is_repeating = previous.status, receiver.status, False
+    for stripe in assignment.stripes:
+        if stripe.start in assignment.pulls and stripe.start not in previous.digests:
+            move_count, row_count = stalled.get(stripe.start, StalledStripe())
+            if move_count < 2 and after.get_row_count(stripe) > before.get_row_count(stripe):
+                return False
+            if not move_count:
+                row_count = stripe.row_count - before.count_missing_rows(stripe)
+            if stripe.row_count - after.count_missing_rows(stripe) > row_count:
+                return False
+            is_repeating |= move_count > 0
+    return is_repeating
 
 
 def _record_progress(attempt: Attempt, node: int, previous: Receiver, receiver: Receiver) -> None:

@@ -13,15 +13,18 @@ from msgspec.structs import replace
 
 from shardwire.arrays.records import load_array
 from shardwire.catalog import decode_record, encode_record
+from shardwire.cluster.calls import call_any_holder, get_peer_caller
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError
-from shardwire.maintenance.jobs import run_job
+from shardwire.maintenance.jobs import Request, Result, run_job
+from shardwire.maintenance.messages import JobResponse
 from shardwire.manifest.provenance import Span
 from shardwire.model.metadata import Shard, Version, get_original_id
 from shardwire.model.planning import compute_overlaps
 from shardwire.model.schema import deserialize_schema, get_field_id
 from shardwire.model.statement_time import bind_time
+from shardwire.rpc.endpoint import Endpoint
 from shardwire.scan.locating_messages import MAX_LOCATED_SPAN_COUNT, LocateRequest, Location
 from shardwire.scan.messages import Size
 from shardwire.system.checksum import compute_checksum
@@ -248,9 +251,9 @@ class ReuseSearch:
         return (*self._snapshot.suspects, *self._counter.suspects)
 
     async def _list_probes(self, shard: Shard, count: int) -> dict[int, Span]:
-        request, nodes = messages.ProbeRequest(shard, count), shard.manifest_holders
+        request = messages.ProbeRequest(shard, count)
         with suppress(DataUnavailableError):
-            return await run_job(self._context, nodes, messages.LIST_PROBES, request)
+            return await self._run_on_holders(shard, messages.LIST_PROBES, request)
         return {}
 
     async def _locate_probes(self, shard_index: int, spans: list[Span]) -> list[int]:
@@ -264,11 +267,18 @@ class ReuseSearch:
         return [index for index, position in enumerate(positions) if position is not None]
 
     async def _match_shard(self, request: MatchRequest) -> Match:
-        nodes, record_progress = request.shard.manifest_holders, partial(self._record_progress, 0.0)
         with suppress(DataUnavailableError):
-            match = await run_job(
-                self._context, nodes, messages.MATCH_SHARD, request, None, record_progress
-            )
-            record_progress()
-            return match
+            return await self._run_on_holders(request.shard, messages.MATCH_SHARD, request)
         return Match()
+
+    async def _run_on_holders(
+        self, shard: Shard, endpoint: Endpoint[Request, JobResponse[Result]], request: Request
+    ) -> Result:
+        context, record_progress = self._context, partial(self._record_progress, 0.0)
+        result = await call_any_holder(
+            shard.manifest_holders,
+            lambda node: run_job(context, [node], endpoint, request, None, record_progress),
+            get_peer_caller(context).is_suspect,
+        )
+        record_progress()
+        return result
