@@ -27,6 +27,15 @@ _MIN_GROWING_SHARD_BYTES = 16 << 10
 # Spreads a large array's recent rows over many owners.
 _MAX_GROWING_SHARD_BYTES = 256 << 20
 _SMALL_ARRAY_MEMORY_SHARE = 1 / 12
+# A full node's headroom must have room for the rewrite of one extent.
+_MAX_EXTENT_MEMORY_SHARE = 1 / 50
+_MIN_LIMITED_EXTENT_BYTES = 256 << 10
+
+
+def limit_extent_bytes(extent_bytes: float, memory_bytes: int) -> float:
+    """`memory_bytes` is the budget of one node."""
+    max_bytes = max(_MAX_EXTENT_MEMORY_SHARE * memory_bytes, _MIN_LIMITED_EXTENT_BYTES)
+    return min(extent_bytes, max_bytes)
 
 
 def choose_extent_bytes(shard_bytes: float, column_count: int, min_bytes: int) -> float:

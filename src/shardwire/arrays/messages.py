@@ -141,6 +141,8 @@ class WritePlan(Struct, frozen=True, kw_only=True):
     # The nodes that own new shards, in row order, and the least that each should receive.
     owners: list[int]
     min_shard_bytes: int
+    # The budget of one node.
+    memory_bytes: int
     # Lets another process stage shards of this write, and do nothing else.
     delegated_token: str | None = None
 

@@ -250,6 +250,7 @@ async def _create_plan(
         members=members,
         owners=owners,
         min_shard_bytes=min_shard_bytes,
+        memory_bytes=context.config.memory_bytes,
         delegated_token=context.authorizer.delegate_access(
             caller, "write", ticket.array, intent.intent_id
         ),
