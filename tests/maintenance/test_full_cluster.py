@@ -41,6 +41,17 @@ def test_full_cluster_deletes_scattered_rows(data_type):
         assert np.array_equal(read_values(client), values[values >= 0])
 
 
+def test_full_cluster_deletes_narrow_rows_by_key():
+    keys = np.random.default_rng(1).permutation(1 << 16)[: 1 << 15].astype(np.int16)
+    with start_full_cluster(32 * MIB, 0.955, np.int16) as (client, values):
+        initial_bytes, is_deleted = get_used_bytes(client), np.isin(values, keys)
+
+        assert client.delete("samples", keys={"value": keys}) == is_deleted.sum()
+
+        assert np.array_equal(read_values(client), values[~is_deleted])
+        wait_until(lambda: get_used_bytes(client) < initial_bytes)
+
+
 @pytest.mark.parametrize(("budget_bytes", "divisor"), [(256 * MIB, 8), (64 * MIB, 10)])
 def test_memory_returns_after_delete_on_full_cluster(budget_bytes, divisor):
     with start_full_cluster(budget_bytes, 0.965, np.int64) as (client, values):
@@ -50,6 +61,20 @@ def test_memory_returns_after_delete_on_full_cluster(budget_bytes, divisor):
 
         wait_until(lambda: get_used_bytes(client) < initial_bytes, 120)
         assert np.array_equal(read_values(client), values[~is_deleted])
+
+
+def test_memory_returns_after_delete_of_wide_rows():
+    """LM7: a sixteenth of a shard would exceed the headroom."""
+    values = np.random.default_rng(0).integers(-(2**63), 2**63, (4, int(0.955 * 48 * MIB / 32)))
+    with shardwire.LocalPlatform({"lab": 1}, node_memory_bytes=48 * MIB, core_count=2) as platform:
+        client = platform.connect("lab")
+        client.write("samples", dict(zip(["value", "b", "c", "d"], values, strict=True)))
+        initial_bytes = get_used_bytes(client)
+
+        client.delete("samples", where="value % 8 = 0")
+
+        wait_until(lambda: get_used_bytes(client) < initial_bytes)
+        assert np.array_equal(read_values(client), values[0][values[0] % 8 != 0])
 
 
 def test_memory_returns_on_full_cluster_beside_short_reads():

@@ -29,7 +29,8 @@ def table(mother, array_name):
     values = np.random.default_rng(0).integers(-100, 100, (3, ROW_COUNT), np.int8)
     table = pa.table({"a": values[0], "b": values[1], "c": values[2]})
     mother.write(array_name, table)
-    mother.delete(array_name, keys={"c": pa.array([0], pa.int8())})
+    # No filter can hold keys of two columns.
+    mother.delete(array_name, keys={"a": range(-100, 100), "c": [0] * 200})
     mother.delete(array_name, where="b < 0")
     # This overflows on the rows that are already deleted.
     mother.delete(array_name, where=f"{2**63 - 1} - b > 0 AND 100 // c = 1")
@@ -41,16 +42,40 @@ def set_column(table, name, values):
     return table.set_column(table.schema.get_field_index(name), name, values)
 
 
-def test_filters_take_one_page_for_each_extent(mother, array_name):
-    wait_until(lambda: get_used_bytes(mother) == 0)
-    values = np.random.default_rng(0).integers(-100, 100, ROW_COUNT, np.int8)
-    mother.write(array_name, {"a": values})
-    stored_bytes = mother.describe(array_name).stored_bytes
+@pytest.mark.parametrize(
+    ("arguments", "select_rows"),
+    [
+        ({"where": "a % 2 = 0"}, lambda a, b: a % 2 == 0),
+        ({"where": "exp(a) > 2"}, lambda a, b: a > 0),
+        ({"where": "upper(label) = 'ODD'"}, lambda a, b: b % 2 == 1),
+        ({"keys": {"a": range(-100, 100, 3)}}, lambda a, b: a % 3 == 2),
+        ({"keys": {"label": ["even"]}}, lambda a, b: b % 2 == 0),
+        ({"keys": {"day": pa.array([1, 2], pa.date32())}}, lambda a, b: np.isin(b % 4, [1, 2])),
+        ({"keys": {"a": range(1, 100)}, "where": "b // a > 0"}, lambda a, b: (a > 0) & (b >= a)),
+    ],
+    ids=["operators", "power", "letter_case", "keys", "text_keys", "date_keys", "keys_and_where"],
+)
+def test_filter_takes_one_page_for_each_extent(mother, array_name, arguments, select_rows):
+    a, b = np.random.default_rng(0).integers(-100, 100, (2, 100_000), np.int8)
+    labels = pa.array(np.where(b % 2, "odd", "even")).dictionary_encode()
+    days = pa.array((b % 4).astype(np.int32), pa.date32())
+    mother.write(array_name, {"a": a, "b": b, "label": labels, "day": days})
+    stored_bytes, is_deleted = mother.describe(array_name).stored_bytes, select_rows(a, b)
 
-    assert mother.delete(array_name, where="a % 2 = 0") == np.count_nonzero(values % 2 == 0)
+    assert mother.delete(array_name, **arguments) == is_deleted.sum()
 
     assert mother.describe(array_name).stored_bytes - stored_bytes < 4096
-    assert np.array_equal(read_table(mother, array_name)["a"], values[values % 2 != 0])
+    assert np.array_equal(read_table(mother, array_name)["a"], a[~is_deleted])
+    mother.drop(array_name)
+
+
+def test_deleted_nulls_that_no_value_set_has_get_a_vector(mother, array_name):
+    values = np.random.default_rng(0).integers(-100, 100, ROW_COUNT, np.int8)
+    mother.write(array_name, {"a": pa.array(values, mask=values > 50)})
+
+    mother.delete(array_name, where="exp(a) IS NULL")
+
+    assert np.array_equal(read_table(mother, array_name)["a"], values[values <= 50])
     mother.drop(array_name)
 
 
@@ -131,7 +156,9 @@ def test_condition_that_depends_on_the_host_is_not_stored(where):
     types = [pa.float64(), pa.string(), pa.timestamp("s", "Europe/Paris"), pa.timestamp("s", "UTC")]
     schema = pa.schema(zip(["x", "s", "local", "t"], types, strict=True))
 
-    assert describe_condition(where, compile_filter(where, schema), schema) is None
+    condition = describe_condition(where, compile_filter(where, schema), schema)
+
+    assert condition is None or not condition.where
 
 
 def test_filter_that_selects_other_rows_raises():

@@ -12,6 +12,7 @@ from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardwire.encoding import Block, Indices, decode_column, encode_column, list_blocks
@@ -72,6 +73,12 @@ def build_deletion_filter(
     """
     has_deletions = base.block_count > column_count
     earlier = decode_deletion_filter(base.get_block(column_count)) if has_deletions else None
+    if (value_set := condition.value_set) is not None:
+        is_added = is_deleted.copy()
+        if has_deletions:
+            is_added &= ~read_deleted_rows(base.get_block, column_count, len(is_deleted))
+        value_set = value_set.collect_values(base.get_block(value_set.column_index), is_added)
+        condition = replace(condition, value_set=value_set)
     conditions = (*(earlier.conditions if earlier else ()), condition)
     if len(conditions) > _MAX_CONDITION_COUNT:
         return None
@@ -83,7 +90,7 @@ def build_deletion_filter(
         vector = blocks[column_count + 1] = encode_deletion_vector(np.zeros_like(is_deleted))
     try:
         deletion_filter.mark_rows(decode_deletion_vector(vector, len(is_deleted)), base.get_block)
-    except ShardwireError:
+    except (ShardwireError, ValueError):
         return None
     return blocks, [*range(column_count), 0, vector_index]
 

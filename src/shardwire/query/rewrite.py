@@ -32,7 +32,7 @@ from shardwire.expressions.parsing import parse_sql
 from shardwire.expressions.rows import BlockRows, GetBlock
 from shardwire.expressions.subsets import resolve_key_columns
 from shardwire.limits import MAX_FILTER_LENGTH, MAX_QUERY_LENGTH, check_limit
-from shardwire.manifest.deletion_filters import describe_condition
+from shardwire.manifest.deletion_filters import Condition, describe_condition
 from shardwire.manifest.deletions import encode_deletion_vector, list_live_rows, read_deleted_rows
 from shardwire.manifest.lineage import record_delete, record_update
 from shardwire.model.metadata import Extent
@@ -43,22 +43,22 @@ from shardwire.query.keyed_plan import UpsertPlan
 from shardwire.query.messages import Mutation
 from shardwire.query.patching import splice_rows
 
-# Every extent would store a longer condition, and every reader compile it.
-_MAX_CONDITION_LENGTH = 4096
-
 
 class MutationPlan(ExtentPlan):
     """An update or a delete."""
 
+    _condition: Condition | None = None
+
     def __init__(self, mutation: Mutation, schema: pa.Schema) -> None:
         super().__init__(schema, schema)
-        self._condition = None
         if mutation.where is not None:
             # compile_filter could wait for a thread that waits for this thread's compilation lock.
             self.filter = Filter(parse_sql(mutation.where, "filter", MAX_FILTER_LENGTH), schema)
-            is_plain_delete = mutation.assignments is None and mutation.rows is None
-            if is_plain_delete and len(mutation.where) <= _MAX_CONDITION_LENGTH:
-                self._condition = describe_condition(mutation.where, self.filter, schema)
+        if mutation.assignments is None:
+            key_indices: Sequence[int] = ()
+            if mutation.rows is not None:
+                key_indices = resolve_key_columns(deserialize_schema(mutation.rows.schema), schema)
+            self._condition = describe_condition(mutation.where, self.filter, schema, key_indices)
         self._assignments, compiler = None, Compiler(schema)
         if mutation.assignments is not None:
             self._assignments = _compile_assignments(mutation.assignments, compiler)
@@ -147,8 +147,6 @@ def compile_mutation(mutation: Mutation, serialized_schema: bytes) -> ExtentPlan
         return compile_column_change(mutation.columns, schema)
     if rows is not None and mutation.assignments is not None:
         return UpsertPlan(schema, deserialize_schema(rows.schema), rows.on)
-    if rows is not None:
-        resolve_key_columns(deserialize_schema(rows.schema), schema)
     return MutationPlan(mutation, schema)
 
 
