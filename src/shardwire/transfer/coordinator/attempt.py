@@ -74,6 +74,8 @@ class Receiver(Struct, frozen=True, kw_only=True):
     discard_count: int = 0
     # For how long the node has received nothing from a source that answers the coordinator.
     stalled_seconds: float = 0.0
+    # Its activity until this time only repeated rows of stalled stripes.
+    repeat_time: float = -math.inf
 
 
 class Holdings(NamedTuple):

@@ -240,6 +240,7 @@ def record_report(
     if not _is_repeating_rows(attempt, previous, receiver):
         _record_progress(attempt, node, previous, receiver)
     elif (idle_seconds := status.idle_seconds) is not None:
+        receivers[node] = replace(receivers[node], repeat_time=attempt.now)
         attempt.pause_stall_timer(receiver.report_time - idle_seconds - start_time, idle_seconds)
 
 
@@ -304,7 +305,9 @@ def _record_progress(attempt: Attempt, node: int, previous: Receiver, receiver: 
         row_count = attempt.inherited.row_counts.get(node, 0)
     if status.count_rows() > row_count:
         attempt.record_progress(status.idle_seconds or 0.0)
-    elif status.idle_seconds is not None and status.is_waiting:
+    elif status.idle_seconds is None or attempt.now - status.idle_seconds < receiver.repeat_time:
+        return
+    elif status.is_waiting:
         attempt.record_wait(node, status.idle_seconds)
-    elif status.idle_seconds is not None:
+    else:
         attempt.record_activity(status.idle_seconds)
