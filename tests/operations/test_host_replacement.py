@@ -232,3 +232,17 @@ def test_rows_survive_power_loss_of_a_rack_while_the_other_is_stopped(create_clu
         time.sleep(10)
 
         assert client.describe("events").lost_ranges == []
+
+
+def test_writes_continue_if_the_other_node_of_a_drained_rack_fails(create_cluster):
+    """OS7: the drained node still runs."""
+    cluster, expected = start_two_racks(create_cluster), generate_random_table(1)
+    with cluster.connect(timeout=20) as client:
+        client.write("events", expected.slice(0, 1000))
+        client.drain_node(3)
+        cluster.kill_process(2)
+        assert wait_until(lambda: not client.get_status().nodes[2].is_alive, 30)
+
+        client.write("events", expected.slice(1000), mode="append")
+
+        assert_rows_equal(client, "events", expected)

@@ -47,14 +47,13 @@ class MemoryLoads:
 def subdivide_domains(members: Sequence[Member], replicas: int) -> Sequence[Member]:
     """Return the members with the failure domains by which writers and repair place copies.
 
-    While too few domains are alive, the hosts of the largest one stand in for the missing ones.
+    While too few domains take copies, the hosts of the largest one stand in for the missing ones.
     The copies still span every live domain. Status and commits use the real domains, so such copies
     count as under-replicated until the missing domains are back, and repair has separated them.
     """
     hosts = defaultdict[str, set[str]](set)
-    for member in members:
-        if member.is_healthy:
-            hosts[member.failure_domain].add(member.address.host)
+    for member in filter(is_writable, members):
+        hosts[member.failure_domain].add(member.address.host)
     if not 0 < len(hosts) < replicas:
         return members
     domain = max(hosts, key=lambda name: len(hosts[name]))
