@@ -234,7 +234,7 @@ def _check_read_columns(operations: list[Operation]) -> Iterator[Violation]:
 
 def _build_commit_steps(transfer: TransferHistory, delivery: Operation | None) -> Iterator[Step]:
     if commit := transfer.find_first_report(lambda status: status.state == "committed"):
-        row_count = commit.response.status.row_count
+        row_count, is_refresh = commit.response.status.row_count, bool(transfer.request.refresh_id)
         contents = (
             delivery.response.contents if delivery else model.build_opaque_contents(row_count)
         )
@@ -242,7 +242,8 @@ def _build_commit_steps(transfer: TransferHistory, delivery: Operation | None) -
             commit,
             transfer.pulls[0].start,
             commit.end,
-            lambda state: state is None or transfer.request.replace,
+            # A refresh never creates its array.
+            lambda state: transfer.request.replace if state is not None else not is_refresh,
             lambda state: contents,
         )
 

@@ -269,6 +269,13 @@ def _is_failure_permitted(transfer: TransferHistory, failure: Operation, history
         return True
     if status.source_version is None and status.error_type == "ArrayNotFoundError":
         return True  # The array checks decide whether the source array was absent.
+    if request.refresh_id and "dropped or renamed" in status.error:
+        return any(
+            _may_change_rows(operation, start, end)
+            for operation in history.operations
+            if operation.request.kind in ("drop", "rename")
+            and (operation.request.side, operation.request.array) == (request.side, request.array)
+        )
     if not faults or "no progress" not in status.error:
         return False
     longest_outage = max(_get_blocking_seconds(fault, history) for fault in faults)

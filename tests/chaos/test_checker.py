@@ -525,6 +525,27 @@ def list_refresh_reports(start, end, status=COMMITTED):
     ]
 
 
+@pytest.mark.parametrize(("drop_start", "expected"), [(32, []), (None, ["P4"]), (40, ["P4"])])
+def test_refresh_may_lose_its_array_only_to_a_drop(drop_start, expected):
+    error = "array 'slice' was dropped or renamed during its refresh"
+    status = replace(STREAMING, state="failed", error=error, error_type="ArrayNotFoundError")
+    operations = [*build_transfer(), *list_refresh_reports(30, 35, status)]
+    if drop_start is not None:
+        operations.append(build_call("drop", drop_start, drop_start + 1, side="destination"))
+    operations.append(build_report("status", 92, status, "final", refresh_id="refresh"))
+    assert list_broken_promises(operations) == expected
+
+
+def test_refresh_may_not_commit_after_a_drop():
+    operations = [
+        *build_transfer(),
+        build_call("drop", 26, 27, side="destination"),
+        *list_refresh_reports(30, 35),
+        build_report("status", 92, COMMITTED, "final", refresh_id="refresh", replace=True),
+    ]
+    assert list_broken_promises(operations) == ["P1"]
+
+
 @pytest.mark.parametrize(
     ("others", "is_permitted"),
     [

@@ -84,9 +84,35 @@ def test_cancelled_refresh_leaves_the_array_with_all_copies(clusters, events):
     assert_survives_another_loss(clusters, None, events[OLD_ROWS])
 
 
+@pytest.mark.parametrize("event", ["drop", "rename"])
+def test_refresh_does_not_bring_back_an_array(clusters, events, event):
+    """KA49. Neither does its retry."""
+    lab = clusters.lab
+    options = {"where": NEW_WHERE, "transfer_id": f"barrier.{event}"}
+    transfer = lab.refresh("events", **options)
+    marker = get_marker_path(clusters, transfer.id)
+    wait_until(marker.exists)
+    lab.drop("events") if event == "drop" else lab.rename("events", "renamed")
+    marker.unlink()
+
+    with pytest.raises(shardwire.TransferFailedError, match="dropped or renamed"):
+        transfer.wait(60)
+    retry = lab.refresh("events", **options)
+    wait_until(marker.exists)
+    marker.unlink()
+    with pytest.raises(shardwire.TransferFailedError, match="dropped or renamed"):
+        retry.wait(60)
+
+    wait_until(lambda: not clusters.mother.get_status().pin_count)
+    assert lab.list_arrays() == ([] if event == "drop" else ["renamed"])
+    if event == "rename":
+        assert_array_equal(lab, "renamed", events[OLD_ROWS])
+
+
 def test_reused_rows_outlive_a_drop_of_the_array(clusters, events):
     lab = clusters.lab
-    transfer = lab.refresh("events", where=NEW_WHERE, transfer_id="barrier.refresh")
+    options = {"where": NEW_WHERE, "replace": True, "transfer_id": "barrier.refresh"}
+    transfer = lab.pull("mother", "events", **options)
     marker = get_marker_path(clusters, transfer.id)
     wait_until(marker.exists)
     # Every node frees its share of this array in a collection pass that follows both drops.

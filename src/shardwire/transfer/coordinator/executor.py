@@ -21,7 +21,7 @@ from shardwire.catalog import Transaction
 from shardwire.cluster.holder_fence import list_holders, load_holder_fence
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
-from shardwire.errors import ArrayExistsError, StaleEpochError
+from shardwire.errors import ArrayExistsError, ArrayNotFoundError, StaleEpochError
 from shardwire.maintenance.losses.abandonment import is_abandonment_requested
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.model.metadata import Shard, Version, get_original_id
@@ -200,6 +200,10 @@ class Executor:
             # The transaction compares the name, so a name that must be unused needs no read.
             state = await load_array(catalog, name) if self._spec.replace else ArrayState(name)
             if record.base_hashes:
+                if state.version is None:
+                    raise ArrayNotFoundError(
+                        f"array {name!r} was dropped or renamed during its refresh"
+                    )
                 check_refresh_base(record, state.version)
             check_version(name, state.version, record.if_version)
             self._check_source_is_current(record, state.version)
