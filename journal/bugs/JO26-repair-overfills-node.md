@@ -14,9 +14,11 @@
 - **Third fix:** Rebalancing follows the repair, so on busy cores 13 of 15 drains still returned with a node
   11 to 16 points above the mean. A drain of live nodes puts no copy at risk, so its plan now also waits
   for a failed node that may be restarting. Ten of ten runs of both tests passed, five at a time on four cores.
-- **Remaining:** With eleven test processes on five cores, the workers needed 12 to 19 s to restart, which
-  outlasts that wait. 7 of 12 drains then missed the limit, by up to 13 points. The test keeps its expected failure.
+- **Fourth fix:** With eleven test processes on five cores, the workers needed 12 to 19 s to restart, and 7 of 12 drains
+  missed the limit. A drain now waits up to 30 s, which outlasts the time for which a failed node keeps its copies.
+- **Remaining:** A node that is away for longer, about 15 s, is repaired like any lost one, and the drain cannot know
+  whether it will return. Rebalancing follows its return. The test keeps its expected failure.
 - **Failed attempts:** Restarts and pauses of whole nodes did not reproduce it on four nodes.
 - **Tests:** `tests/maintenance/test_repair_balance.py`, and the chaos runner's balance check.
-- **Cost:** Beside a live node whose worker is silent, repair starts up to 10 s later. So does a drain
-  beside a node that has just failed.
+- **Cost:** Beside a live node whose worker is silent, repair starts up to 10 s later. A drain beside
+  such a node, or one that has just failed, waits up to 30 s.

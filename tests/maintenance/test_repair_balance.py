@@ -19,7 +19,7 @@ BUDGET_BYTES = 64 << 20
     raises=AssertionError, strict=False, reason="JO26: A drain can return before the rebalancing"
 )
 def test_repair_beside_worker_restarts_stays_within_ten_points_of_mean():
-    """JO26: the drain waits 10 s for the workers, which need longer on overloaded cores."""
+    """JO26: on overloaded cores, the workers can need so long that repair replaces them."""
 
     def list_used_bytes():
         return [node.used_bytes for node in client.get_status().nodes[:4]]
@@ -69,8 +69,9 @@ def test_repair_proceeds_if_a_node_never_reports_usage():
         assert client.read("events").read_all()["x"].to_pylist() == [0, 1, 2, 3]
 
 
-def test_repair_waits_for_delayed_usage():
-    preload = ["tests.maintenance.delayed_usage"]
+@pytest.mark.parametrize("module", ["delayed_usage", "late_usage"])
+def test_repair_waits_for_delayed_usage(module):
+    preload = [f"tests.maintenance.{module}"]
     with shardwire.LocalPlatform(
         {"lab": 5}, node_memory_bytes=BUDGET_BYTES, preload=preload
     ) as platform:

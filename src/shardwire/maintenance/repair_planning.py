@@ -61,6 +61,8 @@ MAX_EXCESS_UTILIZATION = 0.03
 _MAX_UTILIZATION = 0.85
 # Covers a worker's restart. A plan without that node gives its share to the other nodes.
 MAX_USAGE_WAIT_SECONDS = 10.0
+# A drain's wait also covers the detection of that restart, and the delay before repair.
+_DRAIN_WAIT_FACTOR = 3
 
 # The nodes for the new copies, by extent ID.
 Targets = dict[str, tuple[int, ...]]
@@ -216,12 +218,10 @@ class TargetChooser:
             self._run_bytes = 0
 
 
-def _list_targets(members: Sequence[Member], usable_nodes: frozenset[int]) -> list[int]:
+def _is_safe_drain(members: Sequence[Member], usable_nodes: frozenset[int]) -> bool:
     """A drain of live nodes puts no copy at risk, so it waits for those that may be restarting."""
     leaving = [member for member in members if member.node not in usable_nodes]
-    if leaving and all(member.is_alive for member in leaving):
-        return [member.node for member in members if member not in leaving]
-    return [member.node for member in members if is_writable(member)]
+    return bool(leaving) and all(member.is_alive for member in leaving)
 
 
 class RepairPlanner:
@@ -230,8 +230,8 @@ class RepairPlanner:
         self._lock = asyncio.Lock()
         self._chooser = TargetChooser([], MemoryLoads())
         self._chooser_expiry_time = 0.0
-        # When plans stop waiting for each writable node that reports no usage.
-        self._usage_deadlines: dict[int, float] = {}
+        # When plans began to wait for each writable node that reports no usage.
+        self._usage_wait_times: dict[int, float] = {}
         # Later rounds, attempts and arrays find the copies that earlier ones made.
         self._targets: Targets = {}
         # By namespace.
@@ -240,7 +240,7 @@ class RepairPlanner:
     def retain_plans(self, namespaces: Collection[str]) -> None:
         """Any of `namespaces`, which await repair, may share blocks with one that is repaired."""
         if not namespaces:
-            self._targets, self._usage_deadlines = {}, {}
+            self._targets, self._usage_wait_times = {}, {}
 
     @asynccontextmanager
     async def plan_relocations(
@@ -348,15 +348,19 @@ class RepairPlanner:
 
     async def _wait_for_usage(self, usable_nodes: frozenset[int]) -> None:
         """Refresh the chooser until each target is in it, or is past its deadline."""
-        deadline = time.monotonic() + MAX_USAGE_WAIT_SECONDS
+        start_time = time.monotonic()
         while True:
             await self._refresh_chooser()
-            self._usage_deadlines = {
-                node: self._usage_deadlines.get(node, deadline)
-                for node in _list_targets(self._context.membership.list_members(), usable_nodes)
-                if node not in self._chooser.loads
+            members = self._context.membership.list_members()
+            is_drain = _is_safe_drain(members, usable_nodes)
+            self._usage_wait_times = {
+                member.node: self._usage_wait_times.get(member.node, start_time)
+                for member in members
+                if (member.node in usable_nodes if is_drain else is_writable(member))
+                and member.node not in self._chooser.loads
             }
-            if time.monotonic() >= max(self._usage_deadlines.values(), default=0.0):
+            timeout = MAX_USAGE_WAIT_SECONDS * (_DRAIN_WAIT_FACTOR if is_drain else 1)
+            if all(time.monotonic() >= each + timeout for each in self._usage_wait_times.values()):
                 return
             await asyncio.sleep(self._chooser_expiry_time - time.monotonic())
 
