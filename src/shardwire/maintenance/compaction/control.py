@@ -287,7 +287,8 @@ def _choose_extent_ratio(version: Version, is_changed: bool = True) -> float:
 
 
 def _choose_target_bytes(context: ControlContext, version: Version) -> int:
-    return policy.choose_target_bytes(version, max(1, len(context.membership.list_members())))
+    node_count = max(1, len(context.membership.list_members()))
+    return policy.choose_target_bytes(version, node_count, context.config.memory_bytes)
 
 
 def _is_recent_merge(shard: Shard, run: Run, recent_shards: Collection[Shard]) -> bool:

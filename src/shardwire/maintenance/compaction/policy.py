@@ -41,7 +41,7 @@ class _Pull(Struct, frozen=True):
     version_id: str
 
 
-def choose_target_bytes(version: Version, node_count: int) -> int:
+def choose_target_bytes(version: Version, node_count: int, memory_bytes: int) -> int:
     """Return the logical size that one write of all rows would give its extents."""
     shard_bytes = sum(shard.logical_bytes for shard in version.shards) / node_count
     pull = decode_record(version.pull, _Pull) if version.pull else None
@@ -49,7 +49,9 @@ def choose_target_bytes(version: Version, node_count: int) -> int:
         # Larger merges would send each refresh's rows again, and make later trims larger.
         shard_bytes = 0
     column_count = len(deserialize_schema(version.schema))
-    return int(layout.choose_extent_bytes(shard_bytes, column_count, layout.MIN_EXTENT_BYTES))
+    extent_bytes = layout.choose_extent_bytes(shard_bytes, column_count, layout.MIN_EXTENT_BYTES)
+    # A merge can exceed the target by one small extent.
+    return int(layout.limit_extent_bytes(extent_bytes, int(memory_bytes / (1 + _SMALL_SHARE))))
 
 
 def needs_compaction(shard: Shard, target_bytes: int, max_extent_ratio: float) -> bool:
