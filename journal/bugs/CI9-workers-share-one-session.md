@@ -7,6 +7,5 @@
 - **Fix:** Each worker starts a session.
 - **Evidence:** Beside two test runs on 8 cores, six workers' imports and kernel loads took 15.2 and 22.2 s in one session,
   and 8.1 and 7.4 s in six.
-- **Open:** That restore ran out of memory after repair had copied the later node's extents to the earlier one. Delays of
-  1, 12 and 25 s between the two starts did not reproduce it.
+- **Product bug:** That restore [kept the copies of an interrupted repair](CI9-restore-keeps-copies-of-repair.md).
 - **Cost:** Ctrl-C reaches the workers only through pytest's controller.

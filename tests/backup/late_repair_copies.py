@@ -3,6 +3,7 @@
 import time
 from pathlib import Path
 
+from shardwire.maintenance import exclusive_intent
 from shardwire.maintenance.copying import Copier
 from shardwire.maintenance.jobs import Lease
 
@@ -20,3 +21,4 @@ def copy_when_allowed(copier, request, lease):
 
 
 Copier.copy_objects = copy_when_allowed
+exclusive_intent._TTL_SECONDS = 120.0

@@ -72,7 +72,6 @@ def test_restore_fits_while_all_missing_copies_are_being_fetched():
         assert client.read("events").read_all().equals(table)
 
 
-@pytest.mark.xfail(raises=shardwire.InsufficientMemoryError, strict=True, reason="CI9")
 def test_restore_frees_the_copies_of_an_interrupted_repair():
     """CI9: repair fills node 0 just after node 1 has returned, and can no longer commit."""
     table = pa.table({"x": np.random.default_rng(0).integers(0, 1 << 63, 10 << 20)})

@@ -46,11 +46,19 @@ async def wait_for_registrations(context: ControlContext) -> None:
 
 
 async def refresh_member_views(context: ControlContext) -> None:
-    request = RefreshRequest(checks_store=False)
+    await _refresh_nodes(context, RefreshRequest(checks_store=False), _TIMEOUT_SECONDS)
 
+
+async def collect_garbage(context: ControlContext) -> None:
+    """Wait until the nodes have freed the objects of the intents that are closed now."""
+    revision = await context.catalog.get_revision(max_age=0)
+    await _refresh_nodes(context, RefreshRequest(True, revision), REPAIR_DELAY_SECONDS)
+
+
+async def _refresh_nodes(context: ControlContext, request: RefreshRequest, timeout: float) -> None:
     async def refresh_view(address: NodeAddress) -> None:
         with suppress(ShardwireError):
-            await context.rpc.call_control(address, REFRESH_NODE, request, timeout=_TIMEOUT_SECONDS)
+            await context.rpc.call_control(address, REFRESH_NODE, request, timeout=timeout)
 
     members = context.membership.list_members()
     await asyncio.gather(*(refresh_view(m.address) for m in members if m.is_healthy))

@@ -4,6 +4,7 @@ Under the same name, extents keep their IDs. So the copies that are still in mem
 nor stored twice, and the next backup is incremental.
 """
 
+import asyncio
 from collections.abc import Sequence
 from functools import partial
 from itertools import accumulate
@@ -22,7 +23,11 @@ from shardwire.backup import messages
 from shardwire.backup.balance import list_runners, plan_holder_moves
 from shardwire.backup.health import select_backup
 from shardwire.backup.inventory import find_backups, load_inventory, read_record, run_on_nodes
-from shardwire.backup.member_views import refresh_member_views, wait_for_registrations
+from shardwire.backup.member_views import (
+    collect_garbage,
+    refresh_member_views,
+    wait_for_registrations,
+)
 from shardwire.backup.messages import (
     Backup,
     BackupRecord,
@@ -36,10 +41,16 @@ from shardwire.cluster.holder_fence import load_holder_fence
 from shardwire.cluster.placement import choose_partition_node
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
-from shardwire.errors import ArrayExistsError, ConflictError, CorruptDataError, DataUnavailableError
+from shardwire.errors import (
+    ArrayExistsError,
+    ConflictError,
+    CorruptDataError,
+    DataUnavailableError,
+    InsufficientMemoryError,
+)
 from shardwire.maintenance.colocation import Colocation
 from shardwire.maintenance.exclusive_intent import ExclusiveIntent, Priority, get_copy_intent_id
-from shardwire.maintenance.jobs import run_job
+from shardwire.maintenance.jobs import LEASE_SECONDS, run_job
 from shardwire.maintenance.repair import repair_all_shards
 from shardwire.maintenance.snapshot import get_snapshot_reader
 from shardwire.model.metadata import Shard, Version, generate_id
@@ -80,14 +91,13 @@ async def _restore_record(
     array, catalog = request.new_name, context.catalog
     authorization = build_authorization(caller, ("admin", request.array), ("admin", array))
     namespace = _choose_namespace(request, record)
-    intent = ExclusiveIntent(catalog, get_copy_intent_id(namespace), array, Priority.OPERATOR)
     versions = [backup_id.partition("-")[2]]
     build_event = partial(context.audit.build_event, caller, "restore_backup", versions=versions)
     events = build_event(request.array)
     if array != request.array:
         events |= build_event(array, source=request.array)
 
-    async def load_and_publish() -> None:
+    async def load_and_publish(intent: ExclusiveIntent) -> None:
         if await _load_commit_base(context, request) is None:
             return
         await wait_for_registrations(context)
@@ -107,11 +117,20 @@ async def _restore_record(
                 | events
             )
 
-    await intent.open()
-    try:
-        await intent.renew_during(retry_step(load_and_publish, request.timeout_seconds))
-    finally:
-        await intent.close()
+    for is_last_attempt in (False, True):
+        intent = ExclusiveIntent(catalog, get_copy_intent_id(namespace), array, Priority.OPERATOR)
+        keeps_other_copies = await intent.open()
+        try:
+            step = retry_step(partial(load_and_publish, intent), request.timeout_seconds)
+            return await intent.renew_during(step)
+        except InsufficientMemoryError:
+            if is_last_attempt or not keeps_other_copies:
+                raise
+            # The intent keeps the copies of an interrupted repair, whose jobs may still add more.
+            await intent.renew_during(asyncio.sleep(LEASE_SECONDS))
+        finally:
+            await intent.close()
+        await collect_garbage(context)
 
 
 def _choose_namespace(request: RestoreRequest, record: BackupRecord) -> str:

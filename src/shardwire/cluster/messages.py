@@ -74,6 +74,8 @@ class WorkerReport(Struct, frozen=True):
 
 class RefreshRequest(Struct, frozen=True):
     checks_store: bool
+    # The response follows a collection pass that has read at least this revision of the catalog.
+    collected_revision: int = 0
 
 
 class NodeRequest(Struct, frozen=True):

@@ -72,6 +72,8 @@ class CollectionLoop:
         # The last request that left the worker nothing to do, and the catalog state behind it.
         self._completed_request: CollectRequest | None = None
         self._completed_revision = 0
+        # Of the snapshot behind the worker's latest pass.
+        self._applied_revision = 0
         # The members' revision at the last pass, if that left the node idle.
         self._idle_member_revision: int | None = None
         self._is_worker_idle = False
@@ -129,12 +131,18 @@ class CollectionLoop:
                 await asyncio.sleep(_INTERVAL_SECONDS)
             self._hint.set()
 
-    async def wait_for_pass(self) -> None:
-        """Have the worker compare its store with the catalog, unless that takes long."""
-        self._pass_completed.clear()
-        self._completed_request = None
-        self._hint.set()
-        await self.get_missing_bytes()
+    async def wait_for_pass(self, min_revision: int = 0) -> None:
+        """Have the worker compare its store with the catalog.
+
+        A long pass is awaited only until the worker has applied `min_revision`.
+        """
+        while True:
+            self._pass_completed.clear()
+            self._completed_request = None
+            self._hint.set()
+            await self.get_missing_bytes()
+            if self._applied_revision >= min_revision:
+                return
 
     async def get_missing_bytes(self) -> int | None:
         with suppress(TimeoutError):
@@ -201,6 +209,7 @@ class CollectionLoop:
             response = await self._send_request(request)
             self._completed_request = request if response.is_complete else None
             self._missing_bytes, self._is_worker_idle = response.missing_bytes, response.is_idle
+            self._applied_revision = snapshot.revision
             self._pass_completed.set()
         has_retired = any(key in self._references for key in snapshot.retired_keys)
         if self._is_worker_idle and not (has_retired or self._inherited_intents or unsettled_epoch):

@@ -92,8 +92,11 @@ class ExclusiveIntent(IntentFence):
         self._record = _HeldIntent(array, _TTL_SECONDS, holder, priority, self.token)
         self._value = encode_record(self._record)
 
-    async def open(self) -> None:
-        """Take the intent over from the same holder or a lower priority. Call this only once."""
+    async def open(self) -> bool:
+        """Take the intent over from the same holder or a lower priority. Call this only once.
+
+        Return whether it had a lower priority's holder, whose objects this one now keeps.
+        """
         own = self._record
         while True:
             entry = await self._catalog.get(self._key)
@@ -105,7 +108,7 @@ class ExclusiveIntent(IntentFence):
                 raise OverloadedError(f"another operation holds intent {self.id!r}")
             expected = {self._key: entry.revision if entry else ABSENT}
             if await self._catalog.transact(expected, {self._key: self._value}):
-                return
+                return other.priority < own.priority
 
     async def renew_during(
         self, work: Awaitable[Result], check: Callable[[], None] = lambda: None

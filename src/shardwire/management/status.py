@@ -100,7 +100,7 @@ async def collect_status_and_losses(
 async def refresh_node(context: ControlContext, request: RefreshRequest) -> Empty:
     await context.membership.refresh()
     if request.checks_store:
-        await get_collection_loop(context).wait_for_pass()
+        await get_collection_loop(context).wait_for_pass(request.collected_revision)
     return Empty()
 
 
