@@ -98,6 +98,17 @@ def test_null_constants_of_a_large_vector_are_not_built_by_the_compiler(client, 
         assert count_rows(client, f"CASE {branches} ELSE v END IS NULL") == 1
 
 
+def test_choice_among_huge_null_vectors_copies_none(client, node):
+    """Each takes 512 MiB."""
+    client.write("documents", {"id": [1]})
+    client.add_columns("documents", pa.schema(dict.fromkeys("abc", pa.list_(pa.int64(), 64 * MIB))))
+    with limit_memory_growth(node, 500 * MIB):
+        assert count_rows(client, "coalesce(a, b, c) IS NULL") == 1
+        assert count_rows(client, "CASE WHEN id = 1 THEN a ELSE b END IS NULL") == 1
+        with pytest.raises(shardwire.InsufficientMemoryError):
+            client.query("SELECT coalesce(a, b, c) FROM documents")
+
+
 PAIRS = st.none() | st.lists(st.none() | st.integers(0, 9), min_size=2, max_size=2)
 ITEMS = st.none() | st.fixed_dictionaries(
     {"text": st.none() | st.text(max_size=300), "flag": st.booleans(), "pair": PAIRS}

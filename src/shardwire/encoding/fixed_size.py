@@ -41,6 +41,8 @@ def _mask_stored_bytes(has_bitmap: NDArray[np.bool_], data_type: pa.DataType) ->
 
 def pack_fixed_size(array: pa.Array) -> pa.Array:
     """Return the rows as large_binary. The values are copied only if an element is null."""
+    if array.null_count == len(array):
+        return pa.nulls(len(array), pa.large_binary())
     array = array.storage if isinstance(array, pa.ExtensionArray) else array
     size, row_count, elements = get_fixed_size(array.type), len(array), array
     if is_vector_type(array.type):

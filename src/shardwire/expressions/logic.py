@@ -72,6 +72,9 @@ def build_case(conditions: Sequence[Expression], results: Sequence[Expression]) 
             branch_values.append(result.evaluate(rows.take_rows(branch_indices[-1])))
             remaining = np.delete(remaining, matches)
         branch_values.append(results[-1].evaluate(rows.take_rows(remaining)))
+        for values in branch_values:
+            if len(values) == rows.row_count:
+                return values
         permutation = np.empty(rows.row_count, np.int32)
         permutation[np.concatenate([*branch_indices, remaining])] = np.arange(rows.row_count)
         return pa.concat_arrays(branch_values).take(permutation)
@@ -82,6 +85,9 @@ def build_case(conditions: Sequence[Expression], results: Sequence[Expression]) 
 def _fill_nulls(values: pa.Array, others: pa.Array) -> pa.Array:
     if not pa.types.is_nested(values.type):
         return pc.coalesce(values, others)
+    # A batch of huge vectors has one row, which must not be copied.
+    if values.null_count in (0, len(values)):
+        return others if values.null_count else values
     # Arrow's coalesce fails on nested UUIDs.
     indices = np.arange(len(values)) + len(values) * np.asarray(values.is_null())
     return pa.concat_arrays([values, others]).take(indices)
