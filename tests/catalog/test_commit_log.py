@@ -11,11 +11,11 @@ import pytest
 
 from shardwire.catalog import Transaction, commit_log, encode_record
 from shardwire.catalog.checkpoint import (
-    CatalogCheckpoint,
     load_coverage,
     publish_checkpoint,
     save_checkpoint,
 )
+from shardwire.catalog.checkpoint_file import CatalogCheckpoint
 from shardwire.catalog.commit_log import CommitLog, Proposal
 from shardwire.catalog.restore import replay_proposals
 from shardwire.errors import CatalogUnavailableError, OutcomeUnknownError

@@ -8,12 +8,12 @@ from shardwire.arrays.records import ArrayPointer
 from shardwire.catalog import Entry, encode_record
 from shardwire.catalog.backend import ReadResult
 from shardwire.catalog.checkpoint import (
-    CatalogCheckpoint,
     load_checkpoint,
     load_coverage,
     publish_checkpoint,
     save_checkpoint,
 )
+from shardwire.catalog.checkpoint_file import CatalogCheckpoint
 from shardwire.catalog.commit_log import Proposal
 from shardwire.catalog.restore import (
     fence_catalog,

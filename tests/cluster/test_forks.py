@@ -9,7 +9,7 @@ import shardwire
 from shardwire.arrays import records
 from shardwire.arrays.version_records import PART_PREFIX
 from shardwire.catalog import Entry, encode_record
-from shardwire.catalog.checkpoint import CatalogCheckpoint
+from shardwire.catalog.checkpoint_file import CatalogCheckpoint
 from shardwire.catalog.commit_log import Proposal
 from shardwire.cluster.membership import INCOMPLETE_PREFIX
 from shardwire.limits import MAX_NAME_LENGTH, validate_name

@@ -4,7 +4,7 @@ import pytest
 
 from shardwire.arrays.records import ArrayPointer
 from shardwire.catalog import encode_record
-from shardwire.catalog.checkpoint import CatalogCheckpoint
+from shardwire.catalog.checkpoint_file import CatalogCheckpoint
 from shardwire.catalog.commit_log import Proposal
 from shardwire.catalog.restore import Replay, replay_proposals
 from shardwire.management.recovery.reconciliation import reconcile_arrays

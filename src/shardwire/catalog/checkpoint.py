@@ -1,14 +1,11 @@
 """Checkpoints: copies of the catalog in a node's state directory, beside its commit log."""
 
 import asyncio
-import logging
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
-from typing import TypeVar
-
-from msgspec import Struct
+from typing import NamedTuple, TypeVar
 
 from shardwire.catalog.backend import (
     INTERNAL_PREFIX,
@@ -19,19 +16,22 @@ from shardwire.catalog.backend import (
     scan_range,
 )
 from shardwire.catalog.catalog import Catalog
+from shardwire.catalog.checkpoint_file import (
+    CatalogCheckpoint,
+    CheckpointSpool,
+    load_checkpoint_file,
+)
 from shardwire.catalog.commit_log import LogContents
 from shardwire.catalog.serialization import decode_record, encode_record
-from shardwire.catalog.state_files import save_state_file, try_load_state_file
 from shardwire.concurrency.thread_pool import ThreadPool
 from shardwire.errors import CatalogUnavailableError, DataUnavailableError
-from shardwire.system.checksum import compute_checksum
-
-logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
+_Read = Callable[[Sequence[KeyRange]], Awaitable[ReadResult]]
 
 _PUBLICATION_KEY = INTERNAL_PREFIX + "checkpoint"
 _LARGE_VALUE_PAGE_SIZE = 8
+_MAX_PENDING_BYTES = 1 << 20
 _READ_TIMEOUT_SECONDS = 10.0
 _WRITE_TIMEOUT_SECONDS = 60.0
 _MIN_DISK_BYTES_PER_SECOND = 1e6
@@ -39,52 +39,68 @@ _MIN_DISK_BYTES_PER_SECOND = 1e6
 _writer = ThreadPool(1, "checkpoint")
 
 
-class CatalogCheckpoint(Struct, frozen=True):
-    """Reflects every transaction up to `revision`, and possibly parts of later ones."""
-
-    revision: int = 0
-    entries: tuple[Entry, ...] = ()
-
-    def measure_bytes(self) -> int:
-        return sum(len(entry.key) + len(entry.value) for entry in self.entries)
+class CheckpointSummary(NamedTuple):
+    revision: int
+    byte_count: int
 
 
-class _CheckpointFile(CatalogCheckpoint, frozen=True):
-    # Releases up to 0.4.0 wrote none.
-    checksums: tuple[int, ...] | None = None
-
-
-async def read_all_entries(
-    read: Callable[[Sequence[KeyRange]], Awaitable[ReadResult]],
-    large_value_prefixes: Collection[str],
-) -> list[Entry]:
-    """Return all entries but the internal ones. Each page is a separate snapshot."""
-
-    async def list_entries(start: str, stop: str) -> list[Entry]:
-        limit = _LARGE_VALUE_PAGE_SIZE if start in large_value_prefixes else None
-        keys = KeyRange(start, stop, limit=limit)
-        return [entry async for entry in scan_range(read, keys, retries_smaller=True)]
-
+def _scan_all_ranges(
+    read: _Read, large_value_prefixes: Collection[str]
+) -> Iterator[AsyncIterator[Entry]]:
+    """The ranges have all entries but the internal ones. Each page is a separate snapshot."""
     prefixes = ["", INTERNAL_PREFIX, *large_value_prefixes]
-    bounds = sorted([*prefixes, *map(get_prefix_stop, prefixes)])
-    ranges = [each for each in pairwise(bounds) if each[0] != INTERNAL_PREFIX]
-    listings = await asyncio.gather(*(list_entries(*each) for each in ranges))
+    for start, stop in pairwise(sorted([*prefixes, *map(get_prefix_stop, prefixes)])):
+        if start != INTERNAL_PREFIX:
+            limit = _LARGE_VALUE_PAGE_SIZE if start in large_value_prefixes else None
+            yield scan_range(read, KeyRange(start, stop, limit=limit), retries_smaller=True)
+
+
+async def read_all_entries(read: _Read, large_value_prefixes: Collection[str]) -> list[Entry]:
+    async def list_entries(entries: AsyncIterator[Entry]) -> list[Entry]:
+        return [entry async for entry in entries]
+
+    listings = await asyncio.gather(
+        *map(list_entries, _scan_all_ranges(read, large_value_prefixes))
+    )
     return [entry for listed in listings for entry in listed]
 
 
 async def save_checkpoint(
     catalog: Catalog, large_value_prefixes: Collection[str] = ()
-) -> CatalogCheckpoint:
-    """Copy the catalog to this node."""
-    revision = await catalog.get_revision()
-    entries = await read_all_entries(catalog.read, large_value_prefixes)
-    if revision < catalog.identity.revision_offset:
-        raise CatalogUnavailableError("the catalog was recovered during the checkpoint")
-    checkpoint = CatalogCheckpoint(revision, tuple(entries))
-    write = _writer.submit(_save_checkpoint_file, _get_checkpoint_path(catalog), checkpoint)
-    byte_count = checkpoint.measure_bytes()
-    await _wait_for_disk(asyncio.wrap_future(write), _WRITE_TIMEOUT_SECONDS, byte_count)
-    return checkpoint
+) -> CheckpointSummary:
+    """Copy the catalog to this node, with about a page of each range in memory."""
+    revision, spool = await catalog.get_revision(), CheckpointSpool(_get_checkpoint_path(catalog))
+    pending: list[Entry] = []
+    byte_count = spooled_bytes = 0
+
+    async def copy_entries(entries: AsyncIterator[Entry]) -> None:
+        nonlocal pending, byte_count, spooled_bytes
+        async for entry in entries:
+            pending.append(entry)
+            byte_count += len(entry.key) + len(entry.value)
+            if byte_count - spooled_bytes > _MAX_PENDING_BYTES:
+                write = _writer.submit(spool.add_entries, pending)
+                pending, spooled_bytes = [], byte_count
+                await _wait_for_disk(asyncio.wrap_future(write), _WRITE_TIMEOUT_SECONDS, 0)
+
+    ranges = _scan_all_ranges(catalog.read, large_value_prefixes)
+    tasks = [asyncio.ensure_future(copy_entries(entries)) for entries in ranges]
+    try:
+        await asyncio.gather(*tasks)
+        if revision < catalog.identity.revision_offset:
+            raise CatalogUnavailableError("the catalog was recovered during the checkpoint")
+        write = _writer.submit(_save_checkpoint_file, spool, revision, pending)
+        await _wait_for_disk(asyncio.wrap_future(write), _WRITE_TIMEOUT_SECONDS, byte_count)
+    finally:
+        for task in tasks:
+            task.cancel()
+        _writer.submit(spool.close)
+    return CheckpointSummary(revision, byte_count)
+
+
+def _save_checkpoint_file(spool: CheckpointSpool, revision: int, entries: list[Entry]) -> None:
+    spool.add_entries(entries)
+    spool.replace_file(revision)
 
 
 async def load_checkpoint_and_log(catalog: Catalog) -> tuple[CatalogCheckpoint, LogContents]:
@@ -118,30 +134,7 @@ def _measure_directory(directory: Path) -> int:
 
 
 async def load_checkpoint(catalog: Catalog) -> CatalogCheckpoint:
-    return await asyncio.to_thread(_load_checkpoint_file, _get_checkpoint_path(catalog))
-
-
-def _compute_checksums(checkpoint: CatalogCheckpoint) -> tuple[int, ...]:
-    """Return the checksum of the revision, and then that of each entry."""
-    items = (checkpoint.revision, *checkpoint.entries)
-    return tuple(compute_checksum(encode_record(item)) for item in items)
-
-
-def _save_checkpoint_file(path: Path, checkpoint: CatalogCheckpoint) -> None:
-    checksums = _compute_checksums(checkpoint)
-    file = _CheckpointFile(checkpoint.revision, checkpoint.entries, checksums)
-    # A checksum of the whole file would also reject its intact entries.
-    save_state_file(path, file, has_checksum=False)
-
-
-def _load_checkpoint_file(path: Path) -> CatalogCheckpoint:
-    """A damaged checkpoint covers no revision, but keeps its intact entries for `force`."""
-    file = try_load_state_file(path, _CheckpointFile) or _CheckpointFile()
-    if file.checksums is None or (checksums := _compute_checksums(file)) == file.checksums:
-        return CatalogCheckpoint(file.revision, file.entries)
-    logger.warning("checkpoint %s is damaged", path)
-    expected, pairs = set(file.checksums), zip(file.entries, checksums[1:], strict=True)
-    return CatalogCheckpoint(0, tuple(entry for entry, checksum in pairs if checksum in expected))
+    return await asyncio.to_thread(load_checkpoint_file, _get_checkpoint_path(catalog))
 
 
 async def publish_checkpoint(catalog: Catalog, revision: int) -> None:

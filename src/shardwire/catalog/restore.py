@@ -15,7 +15,8 @@ from shardwire.catalog.backend import (
     scan_entries,
 )
 from shardwire.catalog.catalog import MAX_OPERATION_COUNT
-from shardwire.catalog.checkpoint import CatalogCheckpoint, read_all_entries
+from shardwire.catalog.checkpoint import read_all_entries
+from shardwire.catalog.checkpoint_file import CatalogCheckpoint
 from shardwire.catalog.commit_log import Proposal
 from shardwire.catalog.identity import (
     IDENTITY_KEY,

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 
 from shardwire.catalog.serialization import Record, decode_record, encode_record
@@ -47,21 +48,21 @@ def try_load_state_file(path: Path, record_type: type[Record]) -> Record | None:
 
 
 def save_state_file(
-    path: Path,
-    record: object,
-    *,
-    is_durable: bool = True,
-    has_checksum: bool = True,
-    creates_directory: bool = True,
+    path: Path, record: object, *, is_durable: bool = True, creates_directory: bool = True
 ) -> None:
-    """Replace `path` atomically. With `is_durable`, power loss cannot leave it truncated."""
     if creates_directory:
         path.parent.mkdir(parents=True, exist_ok=True)
+    content = encode_record(record)
+    replace_state_file(path, [_build_header(content) + content], is_durable=is_durable)
+
+
+def replace_state_file(path: Path, chunks: Iterable[bytes], *, is_durable: bool = True) -> None:
+    """Replace `path` atomically. With `is_durable`, power loss cannot leave it truncated."""
     file = tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False)  # noqa: SIM115
     try:
         with file:
-            content = encode_record(record)
-            file.write(_build_header(content) + content if has_checksum else content)
+            for chunk in chunks:
+                file.write(chunk)
             file.flush()
             if is_durable:
                 os.fsync(file.fileno())

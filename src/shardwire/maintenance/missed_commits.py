@@ -24,7 +24,8 @@ from shardwire.arrays.tags import TAG_PREFIX
 from shardwire.arrays.version_records import PART_PREFIX, get_part_keys, rename_version_record
 from shardwire.catalog import decode_record, encode_record
 from shardwire.catalog.backend import ABSENT
-from shardwire.catalog.checkpoint import CatalogCheckpoint, load_checkpoint
+from shardwire.catalog.checkpoint import load_checkpoint
+from shardwire.catalog.checkpoint_file import CatalogCheckpoint
 from shardwire.catalog.commit_log import Proposal
 from shardwire.catalog.identity import get_revision_offset
 from shardwire.catalog.restore import replay_proposals

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 from shardwire.catalog import Entry, decode_record, encode_record
 from shardwire.catalog.backend import scan_entries
-from shardwire.catalog.checkpoint import CatalogCheckpoint, load_checkpoint_and_log
+from shardwire.catalog.checkpoint import load_checkpoint_and_log
+from shardwire.catalog.checkpoint_file import CatalogCheckpoint
 from shardwire.catalog.commit_log import LogContents, Proposal
 from shardwire.catalog.identity import MEMBER_PREFIX, Identity
 from shardwire.cluster.local_joins import load_joins

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from shardwire.arrays.records import ARRAY_PREFIX
 from shardwire.catalog import decode_record
 from shardwire.catalog.backend import Backend, KeyRange
-from shardwire.catalog.checkpoint import CatalogCheckpoint
+from shardwire.catalog.checkpoint_file import CatalogCheckpoint
 from shardwire.catalog.commit_log import Proposal
 from shardwire.catalog.identity import MEMBER_PREFIX, Identity
 from shardwire.security.replication import PRINCIPAL_PREFIX

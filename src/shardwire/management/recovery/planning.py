@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from shardwire.catalog import encode_record
-from shardwire.catalog.checkpoint import CatalogCheckpoint
+from shardwire.catalog.checkpoint_file import CatalogCheckpoint
 from shardwire.catalog.identity import Identity
 from shardwire.catalog.record_kinds import is_durable_key
 from shardwire.catalog.restore import list_epochs, replay_proposals
