@@ -121,3 +121,15 @@ def test_caller_is_charged_with_cpu_time_and_working_memory(channel):
 
     assert working_memory.free_bytes == free_bytes
     assert get_thread_cpu_seconds() - start_seconds >= 0.05
+
+
+def test_reply_that_finds_no_memory_ends_the_channel(channel, monkeypatch):
+    """KA29. The pool reuses a channel after any other error, and the reply is still in it."""
+
+    def refuse_allocation(size):
+        raise MemoryError
+
+    monkeypatch.setattr("shardwire.bulk.channel.bytearray", refuse_allocation, raising=False)
+
+    with pytest.raises(ChannelClosedError, match="no memory"):
+        channel.call_function(bytes, 50_000)

@@ -53,7 +53,7 @@ _receiving_channel = ContextVar["Channel"]("receiving_channel")
 
 
 class ChannelClosedError(Exception):
-    """The other process has exited."""
+    """The other process has exited, or the channel is unusable."""
 
 
 class Callback(Generic[Parameters, Result]):
@@ -99,6 +99,9 @@ class Channel:
             self._send_message(_Call(function, arguments))
             while isinstance(message := self._receive_message(), _Call):
                 self._answer_call(message)
+        except MemoryError:
+            # The other end may still be working, and the next call would get its reply.
+            raise ChannelClosedError("no memory was free for a message") from None
         finally:
             del self._callbacks[callback_count:]
         record_remote_cpu_seconds(message.cpu_seconds)

@@ -47,6 +47,8 @@ _IDLE_SECONDS = 60.0
 # Without this wait, each stream of a node's first pull would need a thread.
 _MAX_START_SECONDS = 0.3
 _MAX_ATTEMPT_COUNT = 4
+# The free heap that all idle processes together may keep, whatever their number.
+_RETAINED_BYTES, _RETAINED_BUDGET_SHARE = 384 << 20, 0.02
 # Waiting threads only pass messages, under the GIL. On one core its handoffs need no wakeup of
 # another, which may be busy until its next tick. journal/streams.md has the gain by core count.
 _WORKER_CORE_INDEX = -1
@@ -235,7 +237,9 @@ class BulkPool:
             return
         used_indices = {each.index for each in self._processes.values()}
         index = min(set(range(len(used_indices) + 1)) - used_indices)
-        settings = ProcessSettings(len(self._store.memory), index, self._max_process_count)
+        count, budget_bytes = self._max_process_count, self._store.get_usage().budget_bytes
+        retained_bytes = int(_RETAINED_BYTES + _RETAINED_BUDGET_SHARE * budget_bytes) // count
+        settings = ProcessSettings(len(self._store.memory), index, count, retained_bytes)
         try:
             if not self._has_monitor:
                 threading.Thread(target=self._monitor_processes, name="bulk", daemon=True).start()

@@ -18,6 +18,8 @@ from shardwire.store.segment import SegmentMapping
 _MAX_PAGE_TABLE_KIB = 64 << 10
 # A pull that follows sooner reuses the heap. Faulting it in again costs a sort a fifth more.
 _TRIM_MILLISECONDS = 30_000
+# A channel that has no call for this long frees the heap, if that exceeds max_retained_bytes.
+_EXCESS_TRIM_MILLISECONDS = 100
 
 
 class ProcessSettings(NamedTuple):
@@ -25,6 +27,7 @@ class ProcessSettings(NamedTuple):
     # No two running processes of a worker have the same one.
     process_index: int
     max_process_count: int
+    max_retained_bytes: int
 
 
 def run_bulk_process(
@@ -37,6 +40,7 @@ def run_bulk_process(
     mapping = SegmentMapping(segment_descriptor, settings.segment_capacity)
     limit_arenas(1)
     limit_computing_streams(settings.max_process_count)
+    max_kib = _read_status_kib(b"RssAnon:") + (settings.max_retained_bytes >> 10)
     (poller := select.poll()).register(control, select.POLLIN)
     while True:
         control.send(str(os.getpid()).encode())
@@ -49,25 +53,30 @@ def run_bulk_process(
         record_worker_message()
         for descriptor in descriptors:
             channel = Channel(socket.socket(fileno=descriptor), mapping)
+            arguments = channel, settings, max_kib
             try:
-                threading.Thread(target=_serve_calls, args=[channel, settings], daemon=True).start()
+                threading.Thread(target=_serve_calls, args=arguments, daemon=True).start()
             except RuntimeError:
                 channel.stream.close()
-        if not descriptors and _read_page_table_kib() > _MAX_PAGE_TABLE_KIB:
+        if not descriptors and _read_status_kib(b"VmPTE:") > _MAX_PAGE_TABLE_KIB:
             mapping.drop_page_tables()
 
 
-def _serve_calls(channel: Channel, settings: ProcessSettings) -> None:
+def _serve_calls(channel: Channel, settings: ProcessSettings, max_kib: int) -> None:
     yield_to_commands()
+    (poller := select.poll()).register(channel.stream, select.POLLIN)
     with channel.stream, suppress(ChannelClosedError, ConnectionError):
         while True:
             # The thread wakes on a core that only its process uses.
             with bind_to_core(settings.process_index, settings.max_process_count):
+                is_idle = not poller.poll(_EXCESS_TRIM_MILLISECONDS)
+                if is_idle and _read_status_kib(b"RssAnon:") > max_kib:
+                    release_free_memory()
                 channel.stream.recv(1, socket.MSG_PEEK)
             record_worker_message()
             channel.serve_call()
 
 
-def _read_page_table_kib() -> int:
+def _read_status_kib(field: bytes) -> int:
     with open("/proc/self/status", "rb") as file:
-        return next((int(line.split()[1]) for line in file if line.startswith(b"VmPTE:")), 0)
+        return next((int(line.split()[1]) for line in file if line.startswith(field)), 0)

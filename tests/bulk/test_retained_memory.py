@@ -1,0 +1,29 @@
+"""KA28: what idle bulk processes keep does not grow with their number."""
+
+import socket
+import threading
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from shardwire.bulk import process
+from shardwire.bulk.channel import Channel
+
+
+@pytest.mark.parametrize("is_above_share", [True, False])
+def test_idle_process_frees_only_a_heap_above_its_share(monkeypatch, is_above_share):
+    is_measured, trims = threading.Event(), []
+    monkeypatch.setattr(process, "release_free_memory", lambda: trims.append(True))
+    monkeypatch.setattr(process, "_read_status_kib", lambda _: is_measured.set() or 1000)
+    mapping, (own_end, other_end) = SimpleNamespace(memory=np.zeros(8)), socket.socketpair()
+    settings, max_kib = process.ProcessSettings(0, 0, 1, 0), 999 if is_above_share else 1000
+    arguments = Channel(other_end, mapping), settings, max_kib
+    (thread := threading.Thread(target=process._serve_calls, args=arguments)).start()
+
+    with own_end:
+        assert is_measured.wait(60)
+        assert Channel(own_end, mapping).call_function(int, "7") == 7
+    thread.join()
+
+    assert bool(trims) == is_above_share
