@@ -18,6 +18,7 @@ from typing import TypeVar
 
 import numpy as np
 from cachetools import TTLCache
+from msgspec.structs import replace
 
 from shardwire.arrays.messages import ShardProof, StagedShard, WriteTicket
 from shardwire.arrays.placement import get_scatter_offset
@@ -35,7 +36,7 @@ from shardwire.expressions.filters import list_selected_rows
 from shardwire.manifest.pruning import select_extents
 from shardwire.manifest.storage import load_manifest, save_manifest
 from shardwire.manifest.table import Manifest
-from shardwire.model.metadata import Extent
+from shardwire.model.metadata import Extent, Shard
 from shardwire.query import messages
 from shardwire.query.column_plan import LayoutPlan
 from shardwire.query.extent_plan import ExtentPlan, RewrittenBlocks
@@ -56,8 +57,6 @@ from shardwire.scan.scheduler import LOCAL_TENANT, Job
 from shardwire.scan.selection import select_rows
 
 Result = TypeVar("Result")
-# By extent ID: the rewrite and the time at which it started, or None if no row matches.
-_Outcomes = dict[str, tuple[Rewrite, float] | None]
 
 _MAX_CACHED_EXTENT_COUNT = 1 << 20
 _MAX_CACHED_JOB_COUNT = 1024
@@ -66,6 +65,16 @@ _MAX_SHARED_BLOCK_COUNT = 2048
 _OUTCOME_TTL_SECONDS = 600
 # About the memory of one extent's outcome.
 _OUTCOME_BYTES = 512
+
+
+class _Outcomes(dict[str, tuple[Rewrite, float] | None]):
+    """By extent ID: the rewrite and the time at which it started, or None if no row matches."""
+
+    def __init__(self) -> None:
+        # On the coordinator: each leader's response, and the time at which it was requested.
+        self.responses: dict[Shard, tuple[messages.MutateShardResponse, float]] = {}
+        # The total size of all matched_rows.
+        self.row_bytes = 0
 
 
 class MutationService:
@@ -81,7 +90,7 @@ class MutationService:
         # These have normal priority, and serve short jobs.
         self._short_writers = ThreadPool(8 * self._batch_thread_count, "writer")
         # After a commit conflict the mutation runs again under the same intent, and scans only the
-        # extents that the other writer added.
+        # shards and extents that the other writer added.
         self._outcomes: MutableMapping[messages.MutationJob, _Outcomes] = TTLCache(
             _MAX_CACHED_EXTENT_COUNT, _OUTCOME_TTL_SECONDS, getsizeof=_measure_outcomes
         )
@@ -130,12 +139,21 @@ class MutationService:
         await peers.verify_suspects(request.suspects)
         job, scatter = request.job, Scatter(peers, request.version, plan.filter)
         build_request = partial(MutateShardRequest, job, suspects=peers.list_live_suspects())
+        outcomes, start_time = self._outcomes.setdefault(job, _Outcomes()), time.monotonic()
+
+        async def call_leader(assignment: messages.ShardAssignment) -> messages.MutateShardResponse:
+            if earlier := outcomes.responses.get(assignment.shard):
+                age_seconds = earlier[0].reused_age_seconds + start_time - earlier[1]
+                return replace(earlier[0], reused_age_seconds=age_seconds, core_seconds=0.0)
+            message = build_request(assignment)
+            response = await scatter.call_leader(assignment, messages.MUTATE_SHARD, message)
+            outcomes.responses[assignment.shard] = response, start_time
+            outcomes.row_bytes += len(response.matched_rows)
+            self._outcomes[job] = outcomes
+            return response
+
         async with scatter.limit_time(request.timeout):
-            start_time = time.monotonic()
-            responses = await run_all(
-                scatter.call_leader(each, messages.MUTATE_SHARD, build_request(each))
-                for each in scatter.assignments.values()
-            )
+            responses = await run_all(map(call_leader, scatter.assignments.values()))
             inserted, insert_time = None, start_time
             if isinstance(plan, UpsertPlan):
                 matched_rows = _unite_rows(response.matched_rows for response in responses)
@@ -178,7 +196,7 @@ class MutationService:
         await self._engine.peers.verify_suspects(request.suspects)
         indices = select_extents(manifest, plan.filter)
         job, assignment, start_time = request.job, request.assignment, time.monotonic()
-        outcomes = self._outcomes.setdefault(job, {})
+        outcomes = self._outcomes.setdefault(job, _Outcomes())
 
         async def run_batch(node: int, batch: ExtentBatch, batch_indices: Indices) -> BatchResult:
             suspects = self._engine.peers.list_live_suspects()
@@ -194,6 +212,7 @@ class MutationService:
                 for position in set(range(len(batch.ids))).difference(response.report.missing):
                     rewrite = response.rewrites.get(position)
                     outcomes[batch.ids[position]] = (rewrite, start_time) if rewrite else None
+                    outcomes.row_bytes += len(rewrite.matched_rows) if rewrite else 0
 
             return BatchResult(response.report, accept_rewrites)
 
@@ -397,14 +416,11 @@ def _sum_step_counts(counts: Iterable[tuple[int, ...]]) -> tuple[int, ...]:
 
 def _unite_rows(parts: Iterable[bytes]) -> bytes:
     """Return the sorted, distinct indices of several `matched_rows`."""
-    indices = np.frombuffer(b"".join(parts), np.int32)
-    is_matched = np.zeros(indices.max(initial=-1) + 1, np.bool_)
-    is_matched[indices] = True
-    return np.flatnonzero(is_matched).astype(np.int32).tobytes()
+    indices = np.sort(np.frombuffer(b"".join(parts), np.int32))
+    return indices[np.diff(indices, prepend=-1) > 0].tobytes()
 
 
 def _measure_outcomes(outcomes: _Outcomes) -> int:
     min_size = _MAX_CACHED_EXTENT_COUNT // _MAX_CACHED_JOB_COUNT
-    row_bytes = sum(len(outcome[0].matched_rows) for outcome in outcomes.values() if outcome)
-    size = len(outcomes) + row_bytes // _OUTCOME_BYTES
+    size = len(outcomes) + len(outcomes.responses) + outcomes.row_bytes // _OUTCOME_BYTES
     return min(max(size, min_size), _MAX_CACHED_EXTENT_COUNT)
