@@ -4,9 +4,16 @@ import pickle
 
 import numpy as np
 import pyarrow as pa
+import pytest
 
+from shardwire.errors import OverloadedError
+from shardwire.model.schema import serialize_schema
 from shardwire.query import partitions
 from shardwire.query.groups import _run_group_by
+from shardwire.query.plan import compile_query
+from shardwire.query.results import QueryMemory, StateAccumulator
+
+MIB = 1 << 20
 
 
 def test_state_keeps_its_size_between_processes():
@@ -30,3 +37,62 @@ def test_partitions_have_each_row_once_and_in_order(monkeypatch):
     assert pa.concat_tables(parts).sort_by("index") == table
     assert all(part == part.sort_by("index") for part in parts)
     assert sum(len(part["key"].unique()) for part in parts) == len(set(keys))
+
+
+def test_partitions_of_wide_rows_are_bounded_by_bytes():
+    table = pa.table({"key": range(1000), "text": [bytes(100_000)] * 1000})
+
+    parts = list(partitions.split_partitions(table, ["key"]))
+
+    assert sum(map(len, parts)) == 1000
+    assert max(part.nbytes for part in parts) < 20 * MIB
+
+
+def accumulate_keys(monkeypatch, batches, budget_bytes=4096 * MIB):
+    """Return the distinct count, the rows of all merges, and the most bytes that were held."""
+    schema = serialize_schema(pa.schema({"key": pa.int64()}))
+    plan = compile_query("SELECT count(DISTINCT key) FROM t", schema)
+    merge_states, merged_counts, sizes = plan.merge_states, [], []
+
+    def count_and_merge(table):
+        merged_counts.append(len(table))
+        return merge_states(table)
+
+    monkeypatch.setattr(plan, "merge_states", count_and_merge)
+    states = StateAccumulator(plan, QueryMemory(budget_bytes), "query")
+    for keys in batches:
+        states.add_states([pa.table([keys], plan.state_schema)])
+        sizes.append(states.byte_count)
+    states.merge_states()
+    return states.compute_result()[0][0].as_py(), sum(merged_counts), max(sizes)
+
+
+def test_keys_that_never_repeat_are_not_merged_before_the_result(monkeypatch):
+    batches = np.arange(4_000_000).reshape(20, -1)
+
+    key_count, merged_count, _ = accumulate_keys(monkeypatch, batches)
+
+    assert key_count == batches.size
+    assert merged_count < 0.05 * batches.size
+
+
+def test_keys_that_repeat_only_later_stay_within_the_limit(monkeypatch):
+    """The limit is 32 MiB, and the keys take 8 MB each of the five times that they occur."""
+    batches = np.arange(5_000_000).reshape(50, -1) % 1_000_000
+
+    key_count, _, peak_bytes = accumulate_keys(monkeypatch, batches, 128 * MIB)
+
+    assert key_count == 1_000_000
+    assert peak_bytes <= 16 * MIB
+
+
+def test_large_states_share_a_limit_that_spares_the_largest_and_small_ones():
+    memory = QueryMemory(4096 * MIB)
+    memory.set_usage(object(), "first", 600 * MIB)
+    memory.set_usage(object(), "second", 400 * MIB)
+
+    with pytest.raises(OverloadedError):
+        memory.set_usage(object(), "third", 200 * MIB)
+    memory.set_usage(object(), "first", 400 * MIB)
+    memory.set_usage(object(), "small", 10 * MIB)
+    memory.set_usage("result", "result", 500 * MIB)

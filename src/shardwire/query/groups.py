@@ -38,6 +38,7 @@ class Groups:
         self._columns = columns
         self._key_names = [column.name for column in columns if column.function is None]
         self._distinct_names = [each.name for each in columns if each.function == "count_distinct"]
+        self.merge_key_names = self._key_names + self._distinct_names
         indices = {column.column_index for column in columns if column.function in MERGE_FUNCTIONS}
         self._value_indices = [index for index in indices if index is not None]
         self._aggregates: _Aggregates = {}
@@ -78,7 +79,7 @@ class Groups:
     def merge_states(self, states: pa.Table) -> pa.Table:
         return pa.concat_tables(
             self._group_rows(partition, self._distinct_names, self._merge_aggregates)
-            for partition in split_partitions(states, self._key_names + self._distinct_names)
+            for partition in split_partitions(states, self.merge_key_names)
         )
 
     def compute_groups(self, states: pa.Table) -> Rows:
@@ -88,7 +89,7 @@ class Groups:
             counts: _Aggregates = {name: (name, distinct_function) for name in self._distinct_names}
             return _run_group_by(table, self._key_names, self._merge_aggregates | counts)
 
-        partitions = split_partitions(states, self._key_names + self._distinct_names)
+        partitions = split_partitions(states, self.merge_key_names)
         parts = [group_rows(partition, "count_distinct") for partition in partitions]
         if self._distinct_names and len(parts) > 1:
             # Each distinct value of a group was counted in exactly one partition.

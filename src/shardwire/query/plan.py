@@ -82,6 +82,8 @@ class QueryPlan(ABC):
     uses_arrow = True
     # The memory that a merge takes, as a multiple of its input.
     merge_memory_factor = 1
+    # If there are any, a merge only combines the rows that are equal in these columns.
+    merge_key_names: Sequence[str] = ()
 
     def __init__(self, statement: Statement, compiler: Compiler, max_row_count: int) -> None:
         self.filter = Filter(statement.where, compiler.schema) if statement.where else None
@@ -286,6 +288,8 @@ class _GroupPlan(QueryPlan):
         columns = aggregation.list_state_columns()
         is_single_row = all(column.function in MERGE_FUNCTIONS for column in columns)
         self._states = Totals(columns, schema) if is_single_row else Groups(columns)
+        if isinstance(self._states, Groups):
+            self.merge_key_names = self._states.merge_key_names
         self.state_schema = self._states.schema
         self.column_indices = aggregation.list_input_columns()
         self.uses_arrow = self._states.uses_arrow or uses_arrow(self.filter)

@@ -289,14 +289,14 @@ class _Query:
     @contextmanager
     def _open_states(self) -> Iterator[StateAccumulator]:
         states = StateAccumulator(self.plan, self._service.memory, self._job.scan_id)
+        loop = asyncio.get_running_loop()
         try:
             with report_evaluation_errors("the query"), closing(states):
                 yield states
-        except (Exception, asyncio.CancelledError):
+        finally:
             # The allocator would keep the freed states until the worker is idle.
             if states.byte_count > _MAX_UNTRIMMED_BYTES:
-                asyncio.get_running_loop().run_in_executor(None, release_free_memory)
-            raise
+                loop.run_in_executor(None, release_free_memory)
 
     async def _add_states(self, states: StateAccumulator, tables: Sequence[pa.Table]) -> None:
         if states.needs_merge(tables):

@@ -1,6 +1,7 @@
 """Accounts for the memory of query states, and holds large results until they are fetched."""
 
 import threading
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -19,6 +20,7 @@ from shardwire.expressions.expression import limit_value_bytes
 from shardwire.model.metadata import generate_id
 from shardwire.model.schema import serialize_schema
 from shardwire.query.messages import ResultReference
+from shardwire.query.partitions import SAMPLE_STRIDE, sample_keys
 from shardwire.query.plan import QueryPlan
 from shardwire.rpc.endpoint import Caller
 from shardwire.system.checksum import compute_checksum
@@ -28,6 +30,10 @@ _MAX_QUERY_BYTES = 1 << 30
 _MAX_INLINE_BYTES = 256 << 10
 # A smaller state is not accounted for, so large queries never cause its refusal.
 _MIN_MERGE_BYTES = 4 << 20
+# With fewer rows, the sample of a state says little and its merge costs little.
+_MIN_SAMPLED_ROW_COUNT = 256 * SAMPLE_STRIDE
+# A merge must keep less than the first share of the bytes, or near the limit the second.
+_MAX_KEPT_SHARES = (0.75, 0.97)
 # What Arrow's objects take for one column of one table, besides its buffers.
 _COLUMN_OVERHEAD_BYTES = 1024
 _WRITE_OPTIONS = pa.ipc.IpcWriteOptions(use_threads=False)
@@ -40,22 +46,29 @@ class QueryMemory:
         max_bytes = max(_MAX_QUERY_BYTES, store_budget_bytes // 64)
         self.query_limit = min(max(store_budget_bytes // 4, _MIN_QUERY_BYTES), max_bytes)
         self._node_limit = 2 * self.query_limit
+        # The rest of _node_limit is for results, and for the largest query and the small ones.
+        self._shared_limit = _MAX_QUERY_BYTES + store_budget_bytes // 64
         self._lock = threading.Lock()
-        # The query and the size of each accumulator and held result.
+        # The query and the size of each accumulator and held result. A result is its own query.
         self._usage: dict[object, tuple[str, int]] = {}
 
     def set_usage(self, owner: object, query_id: str, byte_count: int) -> None:
         with self._lock:
-            others = [usage for other, usage in self._usage.items() if other != owner]
-            query_bytes = byte_count + sum(size for query, size in others if query == query_id)
-            if query_bytes > self.query_limit:
+            sizes, state_sizes = Counter[str](), Counter[str]()
+            for each, (query, size) in (self._usage | {owner: (query_id, byte_count)}).items():
+                sizes[query] += size
+                state_sizes[query] += size * (each != query)
+            if (query_bytes := sizes[query_id]) > self.query_limit:
                 raise InsufficientMemoryError(
                     f"the query's intermediate result takes {query_bytes:,} bytes, above the "
                     f"memory limit of {self.query_limit:,} per query and node; add a filter or a "
                     "LIMIT, or stream the rows with read()"
                 )
-            if byte_count + sum(size for _, size in others) > self._node_limit:
+            if sizes.total() > self._node_limit:
                 raise OverloadedError(f"other queries fill the node's {self._node_limit:,} bytes")
+            must_yield = self.query_limit // 16 < state_sizes[query_id] < max(state_sizes.values())
+            if must_yield and state_sizes.total() > self._shared_limit:
+                raise OverloadedError(f"other queries fill the node's {self._shared_limit:,} bytes")
             self._usage[owner] = query_id, byte_count
 
     def release_usage(self, owner: object) -> None:
@@ -64,7 +77,7 @@ class QueryMemory:
 
 
 class StateAccumulator:
-    """Collects states, and merges them whenever they have doubled in size."""
+    """Collects states. Whenever they have doubled in size, it merges them if that shrinks them."""
 
     def __init__(self, plan: QueryPlan, memory: QueryMemory, query_id: str) -> None:
         self.states: list[pa.Table] = []
@@ -76,6 +89,9 @@ class StateAccumulator:
         self._usage_key = object()
         self._query_id = query_id
         self._merge_threshold = _MIN_MERGE_BYTES
+        # The merged samples of the first `_sampled_count` states.
+        self._sample: list[pa.Table] = []
+        self._sampled_count = 0
         self._is_closed = False
 
     def close(self) -> None:
@@ -84,7 +100,7 @@ class StateAccumulator:
         self._memory.release_usage(self._usage_key)
         # An event loop must not wait for a merge, whose task then has the last reference.
         if self._lock.acquire(blocking=False):
-            self.states = []
+            self.states, self._sample = [], []
             self._lock.release()
 
     def needs_merge(self, added_states: Sequence[pa.Table]) -> bool:
@@ -101,16 +117,29 @@ class StateAccumulator:
             self._reserve_bytes(self.byte_count)
 
     def merge_states(self) -> pa.Table:
-        """Replace the states, of which there must be at least one, with one state."""
+        """Return the states, of which there must be at least one, as one table."""
         with self._lock:
             self._require_open()
-            if len(self.states) > 1:
-                merged = self._plan.merge_states(self._prepare_merge())
-                self.states, self.byte_count = [merged], _measure_table(merged)
-                self.row_count = merged.num_rows
+            table = self._prepare_merge() if len(self.states) > 1 else self.states[0]
+            if len(self.states) > 1 and self._is_merge_useful():
+                table = self._plan.merge_states(table)
+                self.states, self.byte_count = [table], _measure_table(table)
+                self.row_count, self._sample, self._sampled_count = table.num_rows, [], 0
             growth = min(self.byte_count, self._memory.query_limit // 8)
             self._merge_threshold = max(self.byte_count + growth, _MIN_MERGE_BYTES)
-            return self.states[0]
+            return table
+
+    def _is_merge_useful(self) -> bool:
+        """Then all merges together take linear time, and keys that never repeat need none."""
+        if not (names := self._plan.merge_key_names) or self.row_count < _MIN_SAMPLED_ROW_COUNT:
+            return True
+        if added := self.states[self._sampled_count :]:
+            tables = [*self._sample, sample_keys(pa.concat_tables(added), names)]
+            self._sample = [self._plan.merge_states(pa.concat_tables(tables))]
+            self._sampled_count = len(self.states)
+        kept_bytes = SAMPLE_STRIDE * self._sample[0].nbytes
+        is_near_limit = self.byte_count > self._memory.query_limit // 4
+        return bool(kept_bytes < _MAX_KEPT_SHARES[is_near_limit] * self.byte_count)
 
     def compute_result(self) -> pa.Table:
         with self._lock, limit_value_bytes(self._memory.query_limit):
