@@ -17,6 +17,9 @@
   Allowing 4 KiB for each extent instead of 64 KiB kept three pulls within their plans, of which two
   exceeded them otherwise. But the estimate then also refuses to merge appends of 3,000 rows with one
   timestamp each, so such an array would gain an extent of 3.4 kB with every append, without limit.
+  `plan_pull` could instead allow for every merge that may follow. Its only bound for those is that of
+  rows in random order, so it would say that ordinary appended arrays do not fit although they do.
+  The pull itself counts again, and reserves the right size.
 - **Test.** `test_large_extents_are_not_merged_into_a_much_wider_range` and
   `test_plan_covers_a_pull_after_a_compaction_of_the_source`. The open part is in
   `test_plan_covers_a_pull_after_a_merge_of_small_appends`, expected to fail.

@@ -1,7 +1,6 @@
 """The memory that a partitioned pull of many columns needs."""
 
 import numpy as np
-import pytest
 
 import shardwire
 from tests.support.cases import with_control
@@ -9,11 +8,6 @@ from tests.support.cases import with_control
 MIB = 1 << 20
 
 
-@pytest.mark.xfail(
-    raises=shardwire.TransferMemoryError,
-    strict=True,
-    reason="LM5: each fragment has a header for each column",
-)
 @with_control
 def test_partitioned_pull_of_wide_table_needs_few_copies(has_trigger):
     """The trigger has 1,000 partitions and the control 8. A result has at most 80 MiB."""

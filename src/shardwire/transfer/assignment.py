@@ -132,6 +132,7 @@ def assign_parts(
     nodes: Sequence[int],
     usable_nodes: Collection[int],
     partition: str | Sequence[float],
+    min_stripe_bytes: int = MIN_STRIPE_BYTES,
 ) -> tuple[Part, ...]:
     """Return one part for each of `nodes`. Only those of `usable_nodes` have rows."""
     weights = compute_weights(nodes, usable_nodes, partition)
@@ -139,7 +140,7 @@ def assign_parts(
     costs = [run.logical_bytes for run in sizes.runs] if partition == "bytes" else row_counts
     bounds, parts = pairwise(compute_partition(row_counts, costs, weights)), []
     for node, rows in zip(nodes, bounds, strict=True):
-        count = min(SCATTER_WIDTH, sizes.estimate_bytes(*rows) // MIN_STRIPE_BYTES)
+        count = min(SCATTER_WIDTH, sizes.estimate_bytes(*rows) // min_stripe_bytes)
         # Each other node then holds equally many of the part's stripes.
         width = max(1, min(count, len(usable_nodes) - 1))
         count = max(1, count // width * width) if len(nodes) > 1 else 1

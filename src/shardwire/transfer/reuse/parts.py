@@ -44,11 +44,12 @@ def plan_parts(
     spec: SliceSpec,
     replicas: int,
     min_shard_bytes: int = 0,
+    min_stripe_bytes: int = MIN_STRIPE_BYTES,
 ) -> tuple[Part, ...]:
     """Return at least one part for each member, without regard to the nodes' free memory."""
     nodes, sizes, partition = list(members), SliceSizes(shard_runs), spec.partition
     owners = choose_owners(sizes, usable_nodes, spec, min_shard_bytes)
-    parts = assign_parts(sizes, nodes, owners, partition)
+    parts = assign_parts(sizes, nodes, owners, partition, min_stripe_bytes)
     row_count = parts[-1].stop
     linked = sorted(chain.from_iterable(match.runs for match in reuse.matches))
     if not linked:

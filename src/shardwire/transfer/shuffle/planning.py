@@ -84,12 +84,22 @@ def create_planner(
     errors = np.sqrt((counts + 1) * sample.stride * (sample.stride - 1))
     max_row_counts = np.minimum(row_counts + errors, total.row_count)
     max_row_bytes = total.logical_bytes / max(1, total.row_count) + sample.column_count / 8
-    row_bytes = min(sample.row_bytes, max_row_bytes)
+    # The sample's estimate includes the headers of each bucket, which are added separately.
+    bucket_bytes = extent_bytes * sum(map(bool, sample.sample_counts)) / max(1, total.row_count)
+    row_bytes = min(sample.row_bytes - bucket_bytes, max_row_bytes)
     row_bytes = max(row_bytes, total.stored_bytes / max(1, total.row_count))
-    parts = plan_parts(shard_runs, Reuse(), members, usable_nodes, spec, replicas)
+    # Each batch has these headers again, so it needs rows of at least the same size.
+    header_bytes = min(len(counts), total.row_count) * extent_bytes
+    min_row_count = math.ceil(header_bytes / row_bytes) if header_bytes > MIN_STRIPE_BYTES else 0
+    stripe_count = math.ceil(total.row_count / min_row_count) if min_row_count else math.inf
+    min_sizes = (
+        int(total.logical_bytes // stripe_count),
+        max(MIN_STRIPE_BYTES, int(total.stored_bytes // stripe_count)),
+    )
+    parts = plan_parts(shard_runs, Reuse(), members, usable_nodes, spec, replicas, *min_sizes)
     batch_row_count = min(
         max(len(counts) * _FRAGMENT_ROW_COUNT, sample.bucket_row_count),
-        _MAX_BATCH_FACTOR * sample.bucket_row_count,
+        _MAX_BATCH_FACTOR * max(sample.bucket_row_count, min_row_count),
         max((stripe.row_count for stripe in list_stripes(parts)), default=1),
     )
     task_row_count = int(min(max(batch_row_count, max_row_counts.max()), total.row_count))
