@@ -151,6 +151,19 @@ def test_recorded_plan_frees_the_early_plans_rows_but_never_the_reverse(receiver
     assert assign_stripes(receiver, sequence=3).stripes[0].digest and store.contains("recorded")
 
 
+def test_node_outside_the_recorded_plan_stops_and_frees_only_early_rows(receiver, jobs, store):
+    assign_stripes(receiver, is_plan_early=True)
+    with store.allocate("intent", [8]) as allocation:
+        entry = LedgerEntry("", 0, 6, "early", 8, 8, 8)
+        jobs[0].reception.ledger.seal_chunks([allocation], [[entry]])
+    store_extent(store, 6, 9)
+
+    receiver.reserve_memory(messages.ReserveRequest(FENCE, 0), None)
+    assert jobs[0].is_running and store.contains("early")
+    receiver.reserve_memory(messages.ReserveRequest(FENCE, 0, frees_early_rows=True), None)
+    assert not jobs[0].is_running and not store.contains("early") and store.contains("extent-6-9")
+
+
 def test_digest_changes_with_the_holders_of_a_link(store):
     def get_digest(holders):
         ledger = Ledger(store, "intent", 0)

@@ -69,7 +69,6 @@ def test_slow_node_does_not_delay_a_partitioned_pull_onto_full_nodes():
     assert run_schedule(12321, is_shuffle=True) == "replicated"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="EP1: only collection frees them")
 def test_node_that_leaves_an_unrecorded_plan_frees_its_rows(monkeypatch):
     # This seed draws no fault, and leaves three nodes enough memory for all rows.
     simulated = Schedule(289).platform
@@ -90,6 +89,34 @@ def test_node_that_leaves_an_unrecorded_plan_frees_its_rows(monkeypatch):
     if omitted_node in holders or not simulated.catalog.record.status.is_replicated:
         pytest.fail(f"the transfer did not finish without node {omitted_node}")
     assert simulated.workers[omitted_node].held_bytes == 0
+
+
+def test_early_plan_that_is_recorded_late_leaves_no_reservation(monkeypatch):
+    simulated = Schedule(289).platform
+    send_command, added_node = simulated._send_command, len(simulated.workers) - 1
+    simulated.catalog.update_member(added_node, is_draining=True)
+    early_commands, reserved_sizes = [], []
+
+    def delay_early_plan(coordinator, command):
+        is_save = isinstance(command, events.SaveRecord)
+        if is_save and command.record.is_plan_early and not early_commands:
+            early_commands.append(command)
+            simulated.catalog.update_member(added_node, is_draining=False)
+            error = OutcomeUnknownError("the call timed out")
+            return simulated.schedule_call(1.0, simulated._send_reply, coordinator, command, error)
+        if is_save and early_commands and command.record.parts and not reserved_sizes:
+            reserved_sizes.append(simulated.workers[added_node].reserved_bytes)
+            # Without its conditions, as if the node had only been unreachable.
+            early = early_commands[0]
+            simulated.catalog.save_record(early.record, early.checkpoint, simulated.now)
+        return send_command(coordinator, command)
+
+    monkeypatch.setattr(simulated, "_send_command", delay_early_plan)
+    simulated.start_coordinator(0)
+    simulated.run_until(60.0, lambda: False)
+
+    assert simulated.catalog.record.status.is_replicated and simulated.catalog.record.is_plan_early
+    assert reserved_sizes[0] > simulated.workers[added_node].reserved_bytes == 0
 
 
 def test_schedules_with_a_loose_bound_have_no_violation(monkeypatch):

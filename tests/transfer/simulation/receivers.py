@@ -102,6 +102,10 @@ class Worker:
             self.epoch, self.assignment = math.inf, None
         if request.is_aborted:
             self.held_bytes, self.extents, self.hidden_extents = 0, {}, {}
+        if request.frees_early_rows and self.is_plan_early:
+            self.held_bytes -= sum(map(count_rows, self.extents.values())) * ROW_BYTES
+            self.extents, self.hidden_extents, self.links = self.hidden_extents, {}, {}
+            self.is_plan_early, self.assignment = False, None
         byte_count, refusal = max(0, request.byte_count - self.held_bytes), None
         if byte_count - self.reserved_bytes > max(0, self.get_free_bytes()):
             refusal = "memory budget exceeded"

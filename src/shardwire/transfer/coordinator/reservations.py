@@ -34,8 +34,13 @@ def apply_plan(attempt: Attempt) -> None:
     asks_all_nodes = attempt.plan.asks_all_nodes or not record.is_plan_early
     members = attempt.members if asks_all_nodes else {}
     live_nodes = [node for node, member in members.items() if member.is_alive]
+    # Only a recorded plan is certain never to give way to the early one.
+    stored = attempt.stored_record
+    has_replaced_plan = bool(stored.parts) and not (stored.is_plan_early or stored.shuffle)
     attempt.plan.reservations = {
-        node: ReserveRequest(record.fence, sizes[node])
+        node: ReserveRequest(
+            record.fence, sizes[node], frees_early_rows=has_replaced_plan and not sizes[node]
+        )
         for node in sorted({*live_nodes, *record.list_nodes()})
     }
 

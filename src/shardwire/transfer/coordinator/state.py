@@ -46,7 +46,7 @@ from shardwire.transfer.coordinator.attempt import (
 )
 from shardwire.transfer.coordinator.events import RECORD_KEY, Command, Event
 from shardwire.transfer.messages import FINAL_STATES
-from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS, ReserveRequest
+from shardwire.transfer.receiver.messages import MAX_POLL_SECONDS
 from shardwire.transfer.records import Checkpoint, TransferRecord
 
 TRANSIENT_ERRORS = (errors.DataUnavailableError, errors.OutcomeUnknownError)
@@ -236,6 +236,8 @@ def _set_record(attempt: Attempt, record: TransferRecord) -> None:
         count = attempt.delivery.assignment_count
         attempt.delivery = Delivery(assignment_count=count, lost_wire_bytes=wire_bytes)
         attempt.publication = Publication()
+        # If its write applies late, the nodes of the next proposal still need their release.
+        attempt.plan.asks_all_nodes = True
         reservations.apply_plan(attempt)
     if record.revision != previous.revision and not is_counting:
         attempt.plan.proposal = None
@@ -343,10 +345,10 @@ def _abort_attempt(attempt: Attempt, error: Exception) -> None:
 def _clean_up(attempt: Attempt) -> None:
     record = attempt.record
     is_aborted = record.status.state != "committed"
-    request = ReserveRequest(record.fence, 0, has_ended=True, is_aborted=is_aborted)
+    changes = {"fence": record.fence, "byte_count": 0, "has_ended": True, "is_aborted": is_aborted}
     releases: list[Command] = [
-        events.FreeMemory(("reserve", node), node, request, attempt.now)
-        for node in attempt.plan.reservations
+        events.FreeMemory(("reserve", node), node, replace(last, **changes), attempt.now)
+        for node, last in attempt.plan.reservations.items()
         if ("reserve", node) not in attempt.released_keys and reservations.is_alive(attempt, node)
     ]
     # After its time to live, the source has released the pin by itself.

@@ -152,20 +152,22 @@ class Ledger:
             for start, stripe in added.items():
                 self._stripes[start] = _StripeRows(RangeSet([(start, stripe.stop)]))
             self._starts = sorted(self._stripes)
-            entries = []
-            for stored in self._store.list_objects(self._intent_id):
-                # Manifests have no metadata, and reused extents have none or that of their link.
-                with suppress(msgspec.DecodeError):
-                    entries.append(msgspec.msgpack.decode(stored.metadata, type=LedgerEntry))
-            early_ids = {e.extent_id for e in entries if e.early_tag == self._early_tag}
-            if early_ids and not self._is_plan_early:
-                self._store.free(early_ids, self._intent_id)
-            entries = sorted(
-                e for e in entries if (e.extent_id in early_ids) == self._is_plan_early
-            )
+            entries = sorted(self.load_entries())
             self._add_items(
                 self._build_item(e) for e in entries if self.find_stripe(e.start) in added
             )
+
+    def load_entries(self) -> list[LedgerEntry]:
+        """Return those of this ledger's plan, and free those of an early one that it replaces."""
+        entries = []
+        for stored in self._store.list_objects(self._intent_id):
+            # Manifests have no metadata, and reused extents have none or that of their link.
+            with suppress(msgspec.DecodeError):
+                entries.append(msgspec.msgpack.decode(stored.metadata, type=LedgerEntry))
+        early_ids = {e.extent_id for e in entries if e.early_tag == self._early_tag}
+        if early_ids and not self._is_plan_early:
+            self._store.free(early_ids, self._intent_id)
+        return [e for e in entries if (e.extent_id in early_ids) == self._is_plan_early]
 
     def find_stripe(self, row: int) -> int:
         """Return the start of the stripe that has `row`, if this node has one."""

@@ -92,6 +92,8 @@ class ReserveRequest(Struct, frozen=True):
     # The catalog shows that the attempt stores no more rows, or that its rows are garbage.
     has_ended: bool = False
     is_aborted: bool = False
+    # The catalog has a plan that is not the early one, and this node is not in it.
+    frees_early_rows: bool = False
 
 
 class Capacity(Struct, frozen=True, array_like=True):

@@ -58,6 +58,8 @@ class Receiver:
                 self._epochs[intent_id] = math.inf
                 if work := self._work.pop(intent_id, None):
                     work.stop()
+            if request.frees_early_rows:
+                self._free_early_rows(intent_id)
             try:
                 if request.byte_count:
                     store.reserve(intent_id, request.byte_count, includes_held=True)
@@ -72,6 +74,11 @@ class Receiver:
             store.close_intent(request.fence.link_intent_id)
         sizes = store.get_held_bytes(intent_id), store.get_reserved_bytes(intent_id)
         return messages.Capacity(store.get_available_bytes(), store.incarnation, *sizes, refusal)
+
+    def _free_early_rows(self, intent_id: str) -> None:
+        if (work := self._work.get(intent_id)) and work.reception.assignment.is_plan_early:
+            self._work.pop(intent_id).stop()
+        Ledger(self._context.store, intent_id, self._context.config.node).load_entries()
 
     def get_capacity(self, request: Empty, call: DataCall) -> messages.Capacity:
         return messages.Capacity(self._context.store.get_available_bytes())
