@@ -15,6 +15,7 @@ from chaos.catalog_losses import run_catalog_losses
 from chaos.defects import DEFECTS
 from chaos.history import SIDES
 from chaos.main_job import run_main_job
+from chaos.memory import run_memory_workload
 from chaos.pipelines import run_pipelines
 from chaos.profiles import PROFILES, Profile, WorkloadOptions
 from chaos.rack_loss import RACK_FAULTS, run_rack_loss
@@ -59,9 +60,11 @@ def parse_arguments() -> argparse.Namespace:
     rack_loss.add_argument("--seed", type=int, default=1)
     rack_loss.add_argument("--fault", choices=RACK_FAULTS, default=RACK_FAULTS[0])
     pipelines = commands.add_parser("pipelines", help="combine features on nested rows")
-    pipelines.add_argument("--seed", type=int, default=1)
-    pipelines.add_argument("--fault-count", type=int, default=60)
-    for command in (local, suite, deployed, main_job, catalog, pipelines):
+    memory = commands.add_parser("memory", help="touch far more bytes than requests select")
+    for command in (pipelines, memory):
+        command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--fault-count", type=int, default=60)
+    for command in (local, suite, deployed, main_job, catalog, pipelines, memory):
         command.add_argument("--output-directory", type=Path, help="default: a temporary one")
     check = commands.add_parser("check", help="check saved histories")
     check.add_argument("directories", type=Path, nargs="+")
@@ -156,11 +159,11 @@ def main() -> int:
             return _print_violations(run_single_faults(arguments.seed, arguments.node_count))
         case "rack-loss":
             return _print_violations(run_rack_loss(arguments.seed, arguments.fault))
-        case "pipelines":
-            names = [f"pipelines-{arguments.seed}"]
+        case "pipelines" | "memory":
+            names = [f"{arguments.command}-{arguments.seed}"]
             [directory] = _create_directories(arguments.output_directory, names)
-            violations = run_pipelines(arguments.seed, arguments.fault_count, directory)
-            return _print_violations(violations)
+            run = run_pipelines if arguments.command == "pipelines" else run_memory_workload
+            return _print_violations(run(arguments.seed, arguments.fault_count, directory))
         case "deployed":
             directories = run_deployed(arguments)
         case _:

@@ -15,9 +15,10 @@ import psutil
 import shardwire
 from chaos.history import SIDES, load_history
 from chaos.injector import Injector
+from chaos.node_memory import check_node_memory
 from chaos.pipeline_workload import Pipeline
 from chaos.profiles import PROFILES
-from chaos.runner import ERROR_MARKERS, save_node_logs
+from chaos.runner import list_logged_errors, save_node_logs
 from shardwire.local.node import LocalNode
 
 _PROFILE = replace(
@@ -49,7 +50,8 @@ def run_pipelines(seed: int, fault_count: int, directory: Path) -> list[str]:
         platform.connect("source").limit_destination("destination", node_mbit=_SENDER_MBIT)
         pipelines = [Pipeline(f"p{i}", seed, platform, directory) for i in range(_PIPELINE_COUNT)]
         try:
-            violations = _run_faults(platform, pipelines, seed, fault_count, directory)
+            with check_node_memory(platform, directory):
+                violations = _run_faults(platform, pipelines, seed, fault_count, directory)
             violations = violations or _check_end(platform, pipelines)
         finally:
             logs = save_node_logs(platform, directory)
@@ -57,12 +59,7 @@ def run_pipelines(seed: int, fault_count: int, directory: Path) -> list[str]:
     print("faults:", dict(Counter(fault.kind for fault in history.faults if fault.is_triggered)))
     print("calls:", dict(sorted(sum((each.counts for each in pipelines), Counter()).items())))
     violations += [violation.message for violation in history.violations]
-    return violations + [
-        f"{path} contains {marker!r}"
-        for path, log in logs.items()
-        for marker in ERROR_MARKERS
-        if marker in log
-    ]
+    return violations + list_logged_errors(logs)
 
 
 def _run_faults(

@@ -35,6 +35,7 @@ from chaos.injector import Injector
 from chaos.model import generate_batch
 from chaos.monitor import record_samples, take_sample
 from chaos.node_faults import get_switches
+from chaos.node_memory import check_node_memory
 from chaos.profiles import Profile, WorkloadOptions
 from chaos.recorder import Recorder
 from chaos.schedule import NETWORK_KINDS
@@ -141,7 +142,10 @@ def run_local_seed(seed: int, directory: Path, profile: Profile) -> None:
         has_copies = profile.workload.replicas != 1
         suspend = partial(_suspend_domain, platform, seed) if has_copies else nullcontext
         try:
-            with run_workload(seed, profiles, directory, profile.workload, suspend) as clients:
+            with (
+                check_node_memory(platform, directory),
+                run_workload(seed, profiles, directory, profile.workload, suspend) as clients,
+            ):
                 Injector(platform, clients, directory).inject_faults(seed, profile)
             _log_remaining_objects(platform)
         finally:
@@ -189,12 +193,17 @@ def save_node_logs(platform: shardwire.LocalPlatform, directory: Path) -> dict[P
     return logs
 
 
+def list_logged_errors(
+    logs: dict[Path, str], markers: tuple[str, ...] = ERROR_MARKERS
+) -> list[str]:
+    return [f"{path} contains {m!r}" for path, log in logs.items() for m in markers if m in log]
+
+
 def _check_logs(logs: dict[Path, str], directory: Path, profile: Profile) -> None:
     markers = ERROR_MARKERS + (() if "flip_bits" in profile.kinds else (CORRUPTION_MARKER,))
-    activities, errors = Counter(), []
-    for path, log in logs.items():
+    activities, errors = Counter(), list_logged_errors(logs, markers)
+    for log in logs.values():
         activities.update(re.findall(rf"{ACTIVITY_MARKER} (\w+)", log))
-        errors += [f"{path} contains {marker!r}" for marker in markers if marker in log]
     errors += [f"{name} never ran" for name in profile.required_activities if not activities[name]]
     for name, round_count in activities.items():
         append_record(directory, "runner", Activity(name, round_count))
