@@ -25,5 +25,10 @@ These were compared by reasoning. Only the last was built.
 Arrays with `replicas=1` are followed but not moved, because rebalancing would move them back.
 
 **Cost.** A byte for each shard record, 32 for each partitioned version, and one index entry. The leader
-keeps the records of all partitioned arrays in memory. Arrays that 0.6.0 stored have no group until they are
+keeps the records of all partitioned arrays in memory. With 100 arrays of 32 partitions and two appends a second,
+its control process used 0.72 s of CPU time in 20 s and 268 MB, against 0.64 s and 263 MB on 0.6.0 (one run each).
+In 15 outages of a node beside pulls, refreshes, restores and updates, the group had converged 1.1 to 5.7 s after
+the node's return or the operation's end.
+
+Arrays that 0.6.0 stored have no group until they are
 pulled again. They follow the function, and a restore gives them their owners in turn as before.

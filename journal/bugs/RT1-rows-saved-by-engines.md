@@ -15,8 +15,8 @@
 ## What does not return
 
 - **RT2, open.** DuckDB 2.0 writes a null vector to Parquet with a repetition level for each element. Arrow's
-  reader refuses that file, and nothing is stored. Only another Parquet decoder could read it. Casting the column to a list
-  before saving avoids it. Test: `test_null_vectors_return_from_duckdb_parquet`, expected to fail.
+  reader refuses that file, and nothing is stored. Only another Parquet decoder could read it. The error says to cast the
+  column to a list before saving it. Test: `test_null_vectors_return_from_duckdb_parquet`, expected to fail.
 - **Nested values in CSV** are refused. Polars cannot write them, and pandas writes NumPy's rounded display.
 - **The engine changes the value.** pandas saves NaN as null, and in CSV also the empty string. Polars rounds the
   offset of a local mean time to minutes.

@@ -367,6 +367,21 @@ def test_null_vectors_return_from_duckdb_parquet(client, array_name, tmp_path, c
     check_return(client, array_name, path, rows)
 
 
+@pytest.mark.parametrize("row_count", [2, 200_000])
+def test_null_vector_of_duckdb_is_refused_with_a_remedy(
+    client, array_name, tmp_path, capsys, row_count
+):
+    vector = f"if(range = {row_count - 1}, NULL, [1, 2])::FLOAT[2]"
+    relation = duckdb.sql(f"SELECT range AS id, {vector} AS value FROM range({row_count})")
+    relation.write_parquet(str(path := tmp_path / "rows.parquet"))
+    create_array(client, array_name, pa.list_(pa.float32(), 2))
+
+    assert run_main("load", array_name, path, "--mode", "append") == 2
+
+    assert "cast that column to a list" in capsys.readouterr().err
+    assert read_column(client, array_name) == []
+
+
 @pytest.mark.parametrize("engine", ["pandas", "duckdb"])
 @pytest.mark.parametrize("step", [timedelta(days=1), timedelta(hours=25, microseconds=10)], ids=str)
 def test_durations_return_from_csv(client, array_name, tmp_path, capsys, engine, step):

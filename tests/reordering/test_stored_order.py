@@ -196,6 +196,9 @@ def test_rebalancing_keeps_each_partition_on_one_node(replicas):
 
         check_array(lab, "first", table, **order)
         assert (list_first_nodes(lab, "first") == before) == (replicas == 2)
+        wait_until(
+            lambda: list_first_nodes(lab, "first") == [s.node for s in lab.describe("first").shards]
+        )
 
 
 def test_backups_keep_arrays_colocated_on_other_nodes(own_platform):

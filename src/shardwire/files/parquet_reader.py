@@ -2,6 +2,7 @@
 
 import mmap
 from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -38,20 +39,35 @@ def open_parquet(
 
     def iterate_parts() -> Iterator[Iterator[pa.RecordBatch]]:
         names = None if columns is None else [name for name in schema.names if name in columns]
-        max_batch_rows = _choose_batch_rows(open_file(), names)
+        with _explain_null_arrays(metadata):
+            max_batch_rows = _choose_batch_rows(open_file(), names)
 
         def read_part(indices: range) -> Iterator[pa.RecordBatch]:
             row_bytes = max(
                 _estimate_expanded_row_bytes(open_file, metadata, index, names) for index in indices
             )
             batch_rows = min(max_batch_rows, _count_batch_rows(row_bytes))
-            yield from open_file().iter_batches(batch_rows, indices, names)
+            with _explain_null_arrays(metadata):
+                yield from open_file().iter_batches(batch_rows, indices, names)
 
         for indices in _coalesce_row_groups(metadata, max_batch_rows):
             yield prefetch_items(read_part(indices), _PREFETCHED_BATCH_COUNT)
 
     schema = open_file().schema_arrow
     return schema, iterate_parts()
+
+
+@contextmanager
+def _explain_null_arrays(metadata: pq.FileMetaData) -> Iterator[None]:
+    try:
+        yield
+    except pa.ArrowInvalid as error:
+        if "DuckDB" not in (metadata.created_by or "") or "list offsets" not in str(error):
+            raise
+        raise ValueError(
+            f"{error}; DuckDB saves a null ARRAY with invalid levels, so cast that column to a "
+            "list, such as FLOAT[], before saving it"
+        ) from None
 
 
 def _open_file(path: Path, metadata: pq.FileMetaData, **options: object) -> pq.ParquetFile:
