@@ -1,13 +1,19 @@
 """Executes the requests on the arrays of chaos.table_model."""
 
 from itertools import groupby
+from types import SimpleNamespace
+from typing import Any
 
 import pyarrow as pa
 
 import shardwire
 from chaos.history import Request, Response
 from chaos.table_model import KEY, Run, Table
+from shardwire.arrays.messages import APPEND_ROWS, OPEN_WRITE
+from shardwire.client.session import Session
+from shardwire.client.writing import write_array
 from shardwire.model.schema import deserialize_schema
+from shardwire.rpc.endpoint import Endpoint
 
 
 def call_table_command(client: shardwire.Client, request: Request) -> Response:
@@ -15,8 +21,10 @@ def call_table_command(client: shardwire.Client, request: Request) -> Response:
     match request.kind:
         case "append" if request.is_staged:
             return _stage_append(client, request)
-        case "create" | "append":
-            client.write(name, _build_rows(argument), mode=request.kind, replicas=request.replicas)
+        case "append":
+            return _append_rows(client, request)
+        case "create":
+            client.write(name, _build_rows(argument), replicas=request.replicas)
         case "add_columns":
             client.add_columns(name, _build_rows(argument).drop_columns(KEY).schema)
         case "drop_columns":
@@ -44,7 +52,36 @@ def _stage_append(client: shardwire.Client, request: Request) -> Response:
     options = {"mode": "append", "replicas": request.replicas}
     with client.begin_write(request.array, rows.schema, 1, **options) as write:
         write.commit([client.stage_shard(write.handle, 0, rows)])
-    schema = deserialize_schema(write.handle.plan.schema)
+    return _describe_append(request, write.handle.plan.schema)
+
+
+class _RecordingSession(Session):
+    """Shares the connections of `session`, and keeps the last schema that a node accepted."""
+
+    def __init__(self, session: Session) -> None:
+        vars(self).update(vars(session))
+        self.schema = b""
+
+    @property
+    def control(self) -> Any:
+        return SimpleNamespace(call=self._call_node)
+
+    def _call_node(self, endpoint: Endpoint[Any, Any], request: Any, **options: Any) -> Any:
+        response = super().control.call(endpoint, request, **options)
+        if endpoint in (OPEN_WRITE, APPEND_ROWS):
+            self.schema = request.schema
+        return response
+
+
+def _append_rows(client: shardwire.Client, request: Request) -> Response:
+    """This is `Client.write`, which does not reveal the types to which it converts."""
+    session, rows = _RecordingSession(client._session), _build_rows(request.table)
+    write_array(session, request.array, rows, "append", request.replicas, None, None)
+    return _describe_append(request, session.schema)
+
+
+def _describe_append(request: Request, serialized_schema: bytes) -> Response:
+    schema = deserialize_schema(serialized_schema)
     columns = tuple((name, schema.field(name).type.bit_width) for name in request.table.names)
     return Response(table=Table(columns))
 

@@ -61,8 +61,10 @@ def _is_accepted(operation: Operation, state: Table | None) -> bool:
     request, response = operation.request, operation.response
     if request.kind in ("create", "drop") or state is None:
         return (state is None) == (request.kind == "create")
-    # Only a staged append reveals the types to which it was converted, which must still apply.
-    if response.table is not None and not set(response.table.columns) <= set(state.columns):
+    # An append reports the types to which it was converted, which must still apply.
+    sent = response.table or request.table
+    is_committed_append = request.kind == "append" and operation.is_successful
+    if is_committed_append and not set(sent.columns) <= set(state.columns):
         return False
     counts = count_matches(state, request.table)
     has_counts = response.totals in (None, counts) and response.row_count in (None, counts[0])

@@ -30,6 +30,8 @@ _PARTIAL_CUT_KINDS = ("cut", "cut_one_way", "cut_pair")
 _MAX_CAP_WAIT_SECONDS = 15.0
 # A count has few steps, and each can wait for a silent node once.
 _MAX_COUNT_SECONDS = 15.0
+# The longest wait of such a step, after which it asks another holder.
+_FAILOVER_SECONDS = 3.0
 # The size of the workload's longest row before encoding.
 _MAX_ROW_BYTES = 50
 _TRANSFER_KINDS = ("pull", "conflicting_pull", "status", "wait", "cancel")
@@ -310,7 +312,7 @@ def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Viola
         reports = [report for _, report in group if not report.response.status.has_outcome]
         if not reports:
             continue
-        start, end = _find_idle_period(reports, transfer.request.stall_timeout)
+        start, end = _find_idle_period(reports, transfer.request.stall_timeout, history)
         excess_seconds = end - start - transfer.request.stall_timeout - _MARGIN_SECONDS
         faults = history.list_cluster_faults(start, end) if excess_seconds > 0 else []
         coordinators = {str(report.response.status.coordinator) for report in reports}
@@ -324,17 +326,31 @@ def _check_stalls(transfer: TransferHistory, history: History) -> Iterator[Viola
             yield Violation("P4", message, is_timing=True)
 
 
-def _find_idle_period(reports: list[Operation], stall_timeout: float) -> tuple[float, float]:
+def _find_idle_period(
+    reports: list[Operation], stall_timeout: float, history: History
+) -> tuple[float, float]:
     """Return the longest period without progress among `reports`, which have equal positions.
 
-    A counted or matched shard is progress that only `idle_seconds` shows.
+    A counted shard adds no bytes or rows, but only a fault can delay it.
     """
     start, end = reports[0].end, reports[-1].start
     is_counting = reports[0].response.status.state == "counting"
     if not is_counting or end - start > stall_timeout + _MAX_COUNT_SECONDS:
         return start, end
-    periods = ((max(start, r.start - r.response.idle_seconds), r.start) for r in reports)
+    faults, periods = history.list_cluster_faults(start, end, "source"), []
+    windows = [window for fault in faults for window in _list_count_windows(fault, start)]
+    for first, last in [*sorted(windows), (end, end)]:
+        periods.append((start, min(first, end)))
+        start = max(start, last)
     return max(periods, key=lambda period: period[1] - period[0])
+
+
+def _list_count_windows(fault: Fault, count_start: float) -> Iterator[tuple[float, float]]:
+    """Yield the periods in which a shard that `fault` has delayed can be counted."""
+    start = max(fault.start, count_start)
+    yield (start if fault.down_seconds else fault.end), fault.end
+    if fault.kind not in (*CLUSTER_OUTAGE_KINDS, "cut_clusters"):
+        yield start, start + _FAILOVER_SECONDS
 
 
 def _compute_delay_seconds(

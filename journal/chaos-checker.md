@@ -320,7 +320,7 @@ a time passed three times of three.
 | Report | Cause | Now |
 |---|---|---|
 | "The pulled rows were never read" | A client was killed while it waited for a refresh, and the array was read and dropped before any status showed the commit. That read equalled the replaced rows, so it could precede or follow the commit. | A replacing pull needs no delivery if its array is dropped after such a read. |
-| "No progress for 3.0 s" in state `counting`, at `stall_timeout=0.5` and `idle_seconds=1.04` | A counted shard is progress, but changes neither `progress` nor `wire_bytes`. With two source workers paused one after the other, a refresh counted for 3.1 s in 3 of 5 trials: the first shard's failover ended at 1.5 s, and the pull failed 1.6 s later, within its promise. | While counting, a stall starts at the progress that `idle_seconds` shows. A count that exceeds `stall_timeout` by 15 s is still reported, whatever the status says. |
+| "No progress for 3.0 s" in state `counting`, at `stall_timeout=0.5` and `idle_seconds=1.04` | A counted shard is progress, but changes neither `progress` nor `wire_bytes`. With two source workers paused one after the other, a refresh counted for 3.1 s in 3 of 5 trials: the first shard's failover ended at 1.5 s, and the pull failed 1.6 s later, within its promise. | While counting, a stall may start at a failover or recovery that an injected fault explains ([KA56](bugs/KA56-checker-trusts-idle-seconds.md)). A count that exceeds `stall_timeout` by 15 s is still reported, whatever the status says. |
 
 The failing run's history was not kept, so the second cause is inferred from the reproduction.
 

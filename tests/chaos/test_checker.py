@@ -482,19 +482,25 @@ def test_snapshot_may_be_gone_only_after_a_change_of_rows(groups, row_count, exp
     assert list_broken_promises(operations) == expected
 
 
+@pytest.mark.parametrize("idle_seconds", [0, 13])
 @pytest.mark.parametrize(
-    ("state", "idle_seconds", "end", "expected"),
+    ("state", "faults", "end", "expected"),
     [
-        ("counting", 1, 20, []),
-        ("counting", 13, 20, ["P4"]),
-        ("counting", 1, 31, ["P4"]),
-        ("streaming", 1, 20, ["P4"]),
+        ("counting", [], 19, ["P4"]),
+        ("counting", [("pause_worker", 4, 25)], 19, []),
+        ("counting", [("pause_worker", 4, 25)], 21, ["P4"]),
+        ("counting", [("cut_clusters", 4, 25)], 19, ["P4"]),
+        ("counting", [("cut_clusters", 4, 13), ("cut_clusters", 14, 25)], 24, []),
+        ("counting", [("pause", 4, 14), ("pause", 15, 25), ("pause", 26, 35)], 31, ["P4"]),
+        ("streaming", [("pause_worker", 4, 25)], 19, ["P4"]),
     ],
 )
-def test_count_stalls_from_its_last_progress(state, idle_seconds, end, expected):
+def test_only_faults_explain_a_long_count(state, faults, end, idle_seconds, expected):
     response = Response(status=replace(STREAMING, state=state), idle_seconds=idle_seconds)
     reports = [replace(build_report("wait", start, None), response=response) for start in (4, end)]
-    assert list_broken_promises([*build_failure(COMMITTED, end + 2), *reports]) == expected
+    injected = [Fault(kind, "sender", "source", "0", *times) for kind, *times in faults]
+    operations = [*build_failure(COMMITTED, end + 2), *reports, *injected]
+    assert list_broken_promises(operations) == expected
 
 
 @pytest.mark.parametrize(
