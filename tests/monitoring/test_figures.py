@@ -59,14 +59,12 @@ def sorted_pull_statuses(mother, lab):
     return collect_statuses(lab.pull("mother", "unsorted", sort_by=["x"]))
 
 
-@expect_failure("SP1: all bytes are divided by the time of the sorting phase")
 def test_rate_of_sorted_pull_is_within_the_cap_after_staging(sorted_pull_statuses):
     rates = [each.bytes_per_second for each in sorted_pull_statuses if each.phase == "sorting"]
 
     assert max(rates, default=0) <= 2 * CAP_BYTES_PER_SECOND
 
 
-@expect_failure("SP4: staging always counts as half")
 def test_progress_of_sorted_pull_predicts_the_remaining_time(sorted_pull_statuses):
     status = [each for each in sorted_pull_statuses if each.phase == "staging"][-1]
 
@@ -117,14 +115,12 @@ def capped_refresh(mother, lab, array_name):
     return lab.refresh(array_name)
 
 
-@expect_failure("SP5: reused_row_count is set only by the commit")
 def test_running_refresh_reports_its_reused_rows(capped_refresh):
     wait_until(lambda: capped_refresh.get_status().progress >= 0.75)
 
     assert capped_refresh.last_status.reused_row_count > 0
 
 
-@expect_failure("SP6: the pin of a refresh starts as committing")
 def test_source_shows_a_running_refresh_as_sending(platform, capped_refresh):
     wait_until(lambda: capped_refresh.get_status().progress >= 0.75)
 
@@ -140,13 +136,19 @@ def capped_pull(mother, lab, array_name):
     return lab.pull("mother", array_name)
 
 
-@expect_failure("SP7: a pin keeps the old name", strict=True)
 def test_pin_names_its_array_after_a_rename(platform, mother, capped_pull, array_name):
+    def list_names():
+        listed = [pin for pin in mother.list_outbound() if pin.transfer_id == capped_pull.id]
+        shown = list_transfer_pins(platform, capped_pull)
+        return [*(pin.array for pin in listed), *(pin["array"] for pin in shown)]
+
     mother.rename(array_name, f"renamed_{array_name}")
+    assert list_names() == [f"renamed_{array_name}"] * 2
 
-    pins = list_transfer_pins(platform, capped_pull)
-
-    assert [pin["array"] for pin in pins] == [f"renamed_{array_name}"]
+    mother.write(array_name, build_noise(10))
+    mother.write(f"renamed_{array_name}", build_noise(10), mode="append")
+    mother.rename(f"renamed_{array_name}", f"final_{array_name}")
+    assert list_names() == [f"final_{array_name}"] * 2
 
 
 def test_error_names_the_cancellation_on_the_source(platform, mother, capped_pull):

@@ -43,7 +43,7 @@ from shardwire.transfer.records import (
     restore_request,
 )
 from shardwire.transfer.service import fetch_live_statuses, may_access_transfer
-from shardwire.transfer.source import describe_pin
+from shardwire.transfer.source import describe_pin, find_renamed_arrays
 
 # Longer than an etcd election, and shorter than the page's wait before it blames this node.
 _CATALOG_TIMEOUT_SECONDS = 2.0
@@ -220,11 +220,11 @@ def _summarize_pins(snapshot: CatalogSnapshot) -> tuple[list[PinUsage], int]:
         return sum(size for key, size in shard_bytes.items() if key not in current_shards)
 
     current_shards = get_shard_bytes(snapshot.records.keys() - snapshot.retired_keys)
-    summaries = []
+    summaries, names = [], find_renamed_arrays(snapshot)
     for version_key, all_pins in snapshot.pins.items():
         if not (pins := [pin for pin in all_pins if not get_tag_name(pin)]):
             continue
         shard_bytes = get_shard_bytes([version_key])
         sizes = sum(shard_bytes.values()), sum_retained_bytes(shard_bytes)
-        summaries += [PinUsage(describe_pin(pin), *sizes) for pin in pins]
+        summaries += [PinUsage(describe_pin(pin, names), *sizes) for pin in pins]
     return summaries, sum_retained_bytes(get_shard_bytes(snapshot.pins))

@@ -69,6 +69,8 @@ class TransferStatistics(Struct, frozen=True, kw_only=True):
 
     progress: float = 0.0
     replication_progress: float = 0.0
+    # The rows that were kept from the replaced array.
+    reused_row_count: int = 0
     wire_bytes: int = 0
     resent_bytes: int = 0
     peak_stream_count: int = 0
@@ -98,8 +100,6 @@ class TransferStatus(TransferStatistics, frozen=True, kw_only=True):
     source_version: str | None = None
     row_count: int = 0
     logical_bytes: int = 0
-    # The rows that were kept from the replaced array. It is set at the commit.
-    reused_row_count: int = 0
     phase_seconds: dict[str, float] = {}
     # True once the destination has all its copies and has tried to release the source's pin.
     is_replicated: bool = False

@@ -193,6 +193,8 @@ class Checkpoint(Struct, frozen=True):
     outage_counts: dict[int, int] = {}
     # By how much the waits of nodes in a crash loop have postponed the stall.
     revocable_seconds: float = 0.0
+    # For how long a pull that partitions or sorts had streamed when it last staged new rows.
+    staging_seconds: float = 0.0
 
 
 class ActiveRecord(Struct, frozen=True):

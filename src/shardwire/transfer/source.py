@@ -3,7 +3,8 @@
 import asyncio
 import math
 import time
-from collections.abc import MutableMapping
+from collections import defaultdict
+from collections.abc import Mapping, MutableMapping
 from contextlib import suppress
 from functools import cache, partial
 
@@ -24,7 +25,7 @@ from shardwire.arrays.pins import (
     save_pin,
 )
 from shardwire.arrays.range_index import release_range_indexes, select_range_indexes
-from shardwire.arrays.records import ArrayState, load_array
+from shardwire.arrays.records import ArrayState, list_few_array_names, load_array
 from shardwire.arrays.tags import get_tag_name
 from shardwire.catalog import Transaction, decode_record, encode_record
 from shardwire.cluster.call_fence import fence_earlier_attempts
@@ -49,6 +50,7 @@ from shardwire.limits import (
     validate_name,
 )
 from shardwire.maintenance.losses.control import find_damaged_shards, load_incomplete_nodes
+from shardwire.maintenance.snapshot import CatalogSnapshot, get_snapshot_reader
 from shardwire.manifest.partition_pruning import list_excluded_partitions
 from shardwire.manifest.pruning import list_excluded_shards
 from shardwire.model.column_spec import (
@@ -56,7 +58,7 @@ from shardwire.model.column_spec import (
     check_slice_limits,
     list_expressions,
 )
-from shardwire.model.metadata import Shard, Version
+from shardwire.model.metadata import Shard, Version, get_original_id
 from shardwire.model.schema import cache_by_schema_size, deserialize_schema
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.scan.fetch import get_count_timeout
@@ -161,12 +163,32 @@ def _build_pin(request: PinRequest, caller: Caller) -> Pin:
     )
 
 
-def describe_pin(pin: Pin) -> messages.OutboundPin:
+def find_renamed_arrays(snapshot: CatalogSnapshot) -> dict[str, str]:
+    """Return the current array name of each pinned version that a rename has left behind.
+
+    The result is indexed by version ID. A rename keeps the namespace, and the ID before its suffix.
+    """
+    names = defaultdict[str, set[str]](set)
+    for key, record in snapshot.records.items():
+        if key not in snapshot.retired_keys:
+            for identifier in (get_original_id(record.version.id), record.version.namespace):
+                names[identifier].add(record.version.array)
+    names.pop("", None)
+    retired = (snapshot.records.get(key) for key in snapshot.retired_keys & snapshot.pins.keys())
+    return {
+        version.id: min(found)
+        for version in (record.version for record in retired if record)
+        if (found := names.get(get_original_id(version.id)) or names.get(version.namespace))
+        if version.array not in found
+    }
+
+
+def describe_pin(pin: Pin, renamed_arrays: Mapping[str, str]) -> messages.OutboundPin:
     is_rate_current = time.time() - pin.report_time < _MAX_RATE_AGE_SECONDS
     return messages.OutboundPin(
         pin_id=pin.id,
         holder=pin.holder,
-        array=pin.array,
+        array=renamed_arrays.get(pin.version_id, pin.array),
         version=pin.version_id,
         transfer_id=pin.transfer_id,
         is_expiring=pin.ttl is not None and not pin.is_second_copy,
@@ -330,8 +352,11 @@ class SourceService:
 
     async def list_outbound(self, request: Empty, caller: Caller) -> messages.OutboundList:
         await self._context.authorizer.require(caller, "admin", "*")
-        pins = await list_pins(self._context.catalog)
-        return messages.OutboundList(tuple(describe_pin(p) for p in pins if not get_tag_name(p)))
+        catalog, names = self._context.catalog, {}
+        pins = [pin for pin in await list_pins(catalog) if not get_tag_name(pin)]
+        if pins and await list_few_array_names(catalog) is not None:
+            names = find_renamed_arrays(await get_snapshot_reader(catalog, None).read_snapshot())
+        return messages.OutboundList(tuple(describe_pin(pin, names) for pin in pins))
 
     async def cancel_outbound(self, request: messages.PinReference, caller: Caller) -> Empty:
         context = self._context

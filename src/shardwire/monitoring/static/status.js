@@ -175,7 +175,7 @@ function renderPin({ pin, snapshot_bytes, retained_bytes }) {
 }
 
 const getFlowKey = (sender, receiver) => `${sender}:${receiver}`;
-const getHistoryKey = (transfer) => `${transfer.id}/${transfer.attempt}/${transfer.state}`;
+const getHistoryKey = ({ id, attempt, state, phase }) => `${id}/${attempt}/${state}/${phase}`;
 const getPhaseProgress = (transfer) =>
   transfer.state === "committed" ? transfer.replication_progress : transfer.progress;
 
@@ -277,7 +277,8 @@ function renderTransfer({ status: transfer, is_running, activity }) {
   const { source_cluster, source_array, name, where } = transfer.request;
   const history = histories.get(getHistoryKey(transfer)) ?? [];
   const isStalled = transfer.is_stale || activity.startsWith("no progress");
-  const remainingSeconds = !isStalled && estimateRemainingSeconds(history);
+  // While rows are staged, the rate between the destination's nodes is unknown.
+  const remainingSeconds = !isStalled && transfer.phase !== "staging" && estimateRemainingSeconds(history);
   return setKey(transfer.id, renderGroup("panel", {
     heading: renderGroup("spread", {
       name: createElement("strong", "", `${source_cluster} / ${source_array} → ${name}`),
@@ -303,7 +304,7 @@ function renderTransfer({ status: transfer, is_running, activity }) {
       received: `${formatBytes(transfer.wire_bytes)} received`,
     }),
     filter: where && createElement("div", "muted long-text", `where ${where}`),
-    map: history.at(-1)?.flows.length && renderFlowMap(history),
+    map: [null, "staging"].includes(transfer.phase) && history.at(-1)?.flows.length && renderFlowMap(history),
   }));
 }
 

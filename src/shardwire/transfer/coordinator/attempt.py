@@ -118,6 +118,7 @@ class Timers(Struct, kw_only=True):
     # See Checkpoint.
     outage_counts: Mapping[int, int] = {}
     revocable_seconds: float = 0.0
+    staging_seconds: float = 0.0
     phase_start_time: float
     phase_seconds: Mapping[str, float]
     checkpoint_time: float
@@ -280,6 +281,8 @@ class Attempt(Struct, kw_only=True):
     def record_progress(self, age_seconds: float = 0.0) -> None:
         """Record work that survives a restart."""
         self.timers.interruption_count, self.timers.outage_counts = 0, {}
+        if self.record.is_staging:
+            self.timers.staging_seconds = self.get_streaming_seconds()
         self.record_activity(age_seconds)
 
     def record_activity(self, age_seconds: float) -> None:
@@ -331,6 +334,10 @@ class Attempt(Struct, kw_only=True):
         seconds = timers.phase_seconds.get(phase, 0.0) + self.now - timers.phase_start_time
         timers.phase_seconds = {**timers.phase_seconds, phase: seconds}
         timers.phase_start_time = self.now
+
+    def get_streaming_seconds(self) -> float:
+        timers, phases = self.timers, ("accept", "queue", "count", "reserve")
+        return self.now - timers.start_time - sum(timers.phase_seconds.get(p, 0.0) for p in phases)
 
     def get_poll_seconds(self) -> float:
         seconds = (self.now - self.timers.start_time) * INTERVAL_FRACTION

@@ -100,9 +100,10 @@ def _is_nearly_delivered(attempt: Attempt) -> bool:
     missing_row_count = sum(
         attempt.get_status(node).count_missing_rows(stripe) for stripe, node in missing
     )
-    row_count = attempt.record.status.row_count - missing_row_count
+    # Reused rows take almost no time, so they do not predict that of the others.
+    row_count = attempt.record.status.row_count - reporting.count_reused_rows(attempt)
     seconds = attempt.now - timers.start_time
-    return seconds * missing_row_count < _NEARLY_DELIVERED_SECONDS * row_count
+    return seconds * missing_row_count < _NEARLY_DELIVERED_SECONDS * (row_count - missing_row_count)
 
 
 def _commit_if_confirmed(

@@ -29,6 +29,8 @@ from shardwire.transfer.records import Checkpoint, TransferRecord
 
 _RATE_SAMPLE_COUNT = 6
 _MAX_CAUSE_COUNT = 3
+_SORTED_BYTES_PER_NODE_SECOND = 100e6
+_MIN_STAGING_SHARE, _MAX_STAGING_SHARE = 0.5, 0.95
 # By the first element of a command's key. The second is the format argument.
 _PENDING_REQUESTS = {
     "pin": "requests to pin the snapshot on the source",
@@ -60,16 +62,22 @@ def get_statistics(attempt: Attempt) -> TransferStatistics:
     known = attempt.inherited.statistics or record.status
     reports = [receiver.status for receiver in delivery.receivers.values()]
     progress, replication_progress, duplicate_bytes = _sum_stripes(attempt)
+    reused_row_count = count_reused_rows(attempt)
     if not attempt.plan.node_stripes.keys() <= _list_reporting_nodes(attempt):
         progress = max(progress, known.progress)
+        reused_row_count = max(reused_row_count, known.reused_row_count)
         replication_progress = max(replication_progress, known.replication_progress)
     wire_bytes = delivery.lost_wire_bytes + sum([report.wire_bytes for report in reports])
     resent_bytes = delivery.lost_wire_bytes + sum([report.resent_bytes for report in reports])
     wire_bytes = max(known.wire_bytes, wire_bytes)
     idle_seconds = max(0.0, attempt.now - attempt.timers.progress_time)
+    is_moving = idle_seconds < MIN_STALL_SECONDS and not _is_sorting(attempt)
     return TransferStatistics(
         progress=1.0 if record.is_replicating else progress,
         replication_progress=replication_progress,
+        reused_row_count=(
+            record.status.reused_row_count if record.is_replicating else reused_row_count
+        ),
         wire_bytes=wire_bytes,
         resent_bytes=max(known.resent_bytes, resent_bytes + duplicate_bytes),
         peak_stream_count=max(known.peak_stream_count, sum([r.peak_stream_count for r in reports])),
@@ -77,7 +85,7 @@ def get_statistics(attempt: Attempt) -> TransferStatistics:
         elapsed_seconds=attempt.now - attempt.timers.start_time,
         idle_seconds=idle_seconds,
         stall_cause=_explain_stall(attempt) if idle_seconds >= MIN_STALL_SECONDS else None,
-        bottleneck=find_bottleneck(attempt) if idle_seconds < MIN_STALL_SECONDS else None,
+        bottleneck=find_bottleneck(attempt) if is_moving else None,
         queue_position=attempt.pin.queue_position,
         phase=_get_phase(record),
     )
@@ -91,6 +99,29 @@ def _get_phase(record: TransferRecord) -> str | None:
     return "sorting" if record.shuffle.order.sort_keys else "partitioning"
 
 
+def _is_sorting(attempt: Attempt) -> bool:
+    """Return whether a pull that partitions or sorts needs no rows from the source."""
+    has_staged = attempt.record.shuffle is not None and not attempt.record.is_staging
+    return has_staged and not any(each.is_staged for each in attempt.delivery.holdings.missing)
+
+
+def count_reused_rows(attempt: Attempt) -> int:
+    counts: dict[int, int] = {}
+    for receiver in attempt.delivery.receivers.values():
+        for start, status in receiver.status.stripes.items():
+            if status.reused_row_count > counts.get(start, 0):
+                counts[start] = status.reused_row_count
+    return sum(counts.values())
+
+
+def _get_staging_share(attempt: Attempt) -> float:
+    """Return the part of `progress` that staging has, which is its expected part of the time."""
+    seconds, node_count = attempt.timers.staging_seconds, max(1, len(attempt.plan.node_stripes))
+    sort_seconds = attempt.record.status.logical_bytes / node_count / _SORTED_BYTES_PER_NODE_SECOND
+    share = seconds / (seconds + sort_seconds) if seconds > 0 else 0.0
+    return min(max(share, _MIN_STAGING_SHARE), _MAX_STAGING_SHARE)
+
+
 def _list_reporting_nodes(attempt: Attempt) -> set[int]:
     return {n for n, r in attempt.delivery.receivers.items() if r.status.incarnation}
 
@@ -99,30 +130,32 @@ def _sum_stripes(attempt: Attempt) -> tuple[float, float, int]:
     """Return the shares of the first and of the further copies, and the bytes that came twice."""
     record, holdings = attempt.record, attempt.delivery.holdings
     lost_nodes = holdings.silent_nodes & holdings.unusable_nodes
-    row_count = copied_count = total_copy_count = duplicate_bytes = 0
+    row_count = staged_count = copied_count = total_copy_count = duplicate_bytes = 0
     for stripe in list_stripes(record.parts):
         found = ((n, attempt.get_status(n).stripes.get(stripe.start)) for n in stripe.holders)
         statuses = {node: status for node, status in found if status}
         counts = (status.row_count for n, status in statuses.items() if n not in lost_nodes)
         first, *others = sorted([0, *counts], reverse=True)
-        row_count += first
+        row_count += first * (not stripe.is_staged)
+        staged_count += first * stripe.is_staged
         duplicate_bytes += sum(sorted([status.wire_bytes for status in statuses.values()])[:-1])
         if not (stripe.reuse or stripe.is_staged):
             copied_count += sum(others[: record.replicas - 1]) * (first == stripe.row_count)
             total_copy_count += stripe.row_count * (record.replicas - 1)
-    progress = row_count / max(1, record.status.row_count) / (2 if record.shuffle else 1)
+    share = _get_staging_share(attempt) if record.shuffle else 0.0
+    progress = (row_count + share * (staged_count - row_count)) / max(1, record.status.row_count)
     return progress, copied_count / max(1, total_copy_count), duplicate_bytes
 
 
 def _compute_rate(attempt: Attempt, wire_bytes: int) -> float:
     """Sum each node's rate between its own reports, so that a late report causes no spike."""
-    if attempt.record.is_replicating and not attempt.delivery.pullers:
+    if _is_sorting(attempt) or (attempt.record.is_replicating and not attempt.delivery.pullers):
         return 0.0
     inherited, timers = attempt.inherited.statistics, attempt.timers
-    phase_seconds = attempt.now - timers.phase_start_time
-    is_starting = phase_seconds < _RATE_SAMPLE_COUNT * MIN_STALL_SECONDS
+    streaming_seconds = attempt.get_streaming_seconds()
+    is_starting = streaming_seconds < _RATE_SAMPLE_COUNT * MIN_STALL_SECONDS
     if is_starting and not inherited and not attempt.record.is_replicating:
-        return wire_bytes / max(phase_seconds, MAX_POLL_SECONDS)
+        return wire_bytes / max(streaming_seconds, MAX_POLL_SECONDS)
     rates = []
     for node, last in attempt.delivery.receivers.items():
         samples = (each[node] for each in timers.rate_samples if node in each)
@@ -205,6 +238,7 @@ def _build_checkpoint(attempt: Attempt) -> Checkpoint:
         statistics,
         dict(attempt.timers.outage_counts),
         attempt.timers.revocable_seconds,
+        attempt.timers.staging_seconds,
     )
 
 

@@ -118,6 +118,7 @@ def create_state(
             interruption_count=checkpoint.interruption_count,
             outage_counts=checkpoint.outage_counts,
             revocable_seconds=checkpoint.revocable_seconds,
+            staging_seconds=checkpoint.staging_seconds,
             phase_start_time=now,
             phase_seconds=record.status.phase_seconds,
             checkpoint_time=now,
