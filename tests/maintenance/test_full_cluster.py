@@ -2,12 +2,18 @@
 
 import time
 from contextlib import ExitStack, contextmanager
+from functools import partial
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import shardwire
+from shardwire.maintenance.compaction.policy import get_run_priority
+from shardwire.model.metadata import Extent
+from shardwire.store.budget import compute_headroom
 from tests.arrays.helpers import get_used_bytes, read_table
+from tests.maintenance.test_compaction import load_version
 from tests.polling import wait_until
 from tests.support.platforms import is_repaired
 
@@ -75,6 +81,29 @@ def test_memory_returns_after_delete_of_wide_rows():
 
         wait_until(lambda: get_used_bytes(client) < initial_bytes)
         assert np.array_equal(read_values(client), values[0][values[0] % 8 != 0])
+
+
+def test_round_that_lacks_memory_starts_with_the_smallest_result():
+    large, small = (Extent("id", 7 * n, 56 * n, 64 * n, (0,), b"", (), n) for n in (9000, 1000))
+    runs = [(replace(small, deleted_count=0),) * 2, (large,), (small,)]
+
+    assert sorted(runs, key=partial(get_run_priority, True)) == runs[::-1]
+    assert min(runs, key=partial(get_run_priority, False)) == (large,)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="LM7: the budget does not limit a pull's extents"
+)
+def test_headroom_has_room_for_a_pulled_extent():
+    values = np.random.default_rng(0).integers(-(2**63), 2**63, (8, 1_600_000))
+    with shardwire.LocalPlatform({"mother": 1, "lab": 1}, node_memory_bytes=256 * MIB) as platform:
+        platform.connect("mother").write("samples", dict(zip("abcdefgh", values, strict=True)))
+        client = platform.connect("lab")
+
+        client.pull("mother", "samples", sort_by=["a"]).wait()
+
+        [shard] = load_version(client, "samples").shards
+        assert shard.stored_bytes / shard.extent_count < compute_headroom(256 * MIB)
 
 
 def test_memory_returns_on_full_cluster_beside_short_reads():

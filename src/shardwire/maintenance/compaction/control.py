@@ -10,6 +10,7 @@ import time
 from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 
 from cachetools import LRUCache
@@ -185,6 +186,8 @@ class _ArrayCompactor:
             runs = await self._plan_untagged_runs(requests, recent_shards)
         else:
             runs = await self._plan_runs(requests)
+        for each in runs.values() if lacked_memory else ():
+            each.sort(key=partial(policy.get_run_priority, True))
         runs = _limit_runs(runs, recent_shards, limit - max(self._pinned_bytes.values(), default=0))
         if not runs:
             return False

@@ -191,6 +191,13 @@ def _select_tail(manifest: Manifest, group: range) -> range:
     return tail if len(tail) >= MIN_TAIL_EXTENT_COUNT else range(0)
 
 
+def get_run_priority(lacks_memory: bool, run: Sequence[Extent]) -> tuple[bool, float]:
+    """A job ends at its first refusal, so the runs that free memory, and that fit, come first."""
+    deleted_count = sum(extent.deleted_count for extent in run)
+    live_bytes = sum(e.stored_bytes * e.row_count / (e.row_count + e.deleted_count) for e in run)
+    return not deleted_count, live_bytes if lacks_memory and deleted_count else -deleted_count
+
+
 def choose_node(owner: int, run: Sequence[Extent]) -> int:
     """Return the node that is to rewrite `run`, and to hold the result's first copy."""
     if any(extent.is_misplaced for extent in run) or all(owner in e.holders for e in run):

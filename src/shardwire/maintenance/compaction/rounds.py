@@ -9,6 +9,7 @@ import random
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -79,7 +80,7 @@ class CompactionRound:
         ticket = replace(
             ticket, is_background=True, uses_headroom=uses_headroom, is_beside_pins=has_pins
         )
-        assignments = self._assign_runs()
+        assignments = self._assign_runs(is_sequential)
         slots = asyncio.Semaphore(1 if is_sequential else len(assignments))
 
         async def run_job(node: int, runs: list[Run]) -> None:
@@ -104,15 +105,14 @@ class CompactionRound:
                 with suppress(ShardwireError):
                     await intents.abort_intent(catalog, intent)
 
-    def _assign_runs(self) -> dict[int, list[Run]]:
+    def _assign_runs(self, lacks_memory: bool) -> dict[int, list[Run]]:
         assignments = defaultdict(list)
         for shard, run in ((shard, run) for shard, runs in self._runs.items() for run in runs):
             nodes = (policy.choose_node(shard.node, run), *run[0].holders)
             for node in _list_responsive(self._context, nodes)[:1]:
                 assignments[node].append(run)
         for runs in assignments.values():
-            # A job ends when it lacks memory, so the runs that free memory come first.
-            runs.sort(key=lambda run: -sum(extent.deleted_count for extent in run))
+            runs.sort(key=partial(policy.get_run_priority, lacks_memory))
         return dict(random.sample(list(assignments.items()), len(assignments)))
 
     async def _rewrite_runs(self, node: int, request: RewriteRequest) -> None:
