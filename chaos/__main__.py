@@ -13,6 +13,7 @@ from pathlib import Path
 
 from chaos.catalog_losses import run_catalog_losses
 from chaos.defects import DEFECTS
+from chaos.full_memory import run_full_memory
 from chaos.history import SIDES
 from chaos.main_job import run_main_job
 from chaos.memory import run_memory_workload
@@ -59,6 +60,9 @@ def parse_arguments() -> argparse.Namespace:
     rack_loss = commands.add_parser("rack-loss", help="lose one of two racks under load")
     rack_loss.add_argument("--seed", type=int, default=1)
     rack_loss.add_argument("--fault", choices=RACK_FAULTS, default=RACK_FAULTS[0])
+    full = commands.add_parser("full-memory", help="mixed load on clusters that are 95%% full")
+    full.add_argument("--seed", type=int, default=1)
+    full.add_argument("--seconds", type=float, default=1200.0)
     pipelines = commands.add_parser("pipelines", help="combine features on nested rows")
     memory = commands.add_parser("memory", help="touch far more bytes than requests select")
     for command in (pipelines, memory):
@@ -159,6 +163,8 @@ def main() -> int:
             return _print_violations(run_single_faults(arguments.seed, arguments.node_count))
         case "rack-loss":
             return _print_violations(run_rack_loss(arguments.seed, arguments.fault))
+        case "full-memory":
+            return _print_violations(run_full_memory(arguments.seed, arguments.seconds))
         case "pipelines" | "memory":
             names = [f"{arguments.command}-{arguments.seed}"]
             [directory] = _create_directories(arguments.output_directory, names)
