@@ -6,7 +6,7 @@
 - **Cause:** By the code, each poll rewrote its pin with the filter, and read all pins of the
   destination.
 - **Fix:** None of its own. The case passes since, probably, the fix of TL5, after which queued
-  pulls share one poll and rarely write the catalog. The members peaked at 0.68 GB in 150 s. Memory
-  was still rising slowly, and longer waits were not measured.
+  pulls share one poll and rarely write the catalog. In a wait of 15 minutes, the three members
+  had 160 MiB after 3 minutes, and between 159 and 179 MiB from then on.
 - **Test:** `test_queued_pulls_with_long_filters_do_not_exhaust_the_catalog`.
 - **Cost:** None.

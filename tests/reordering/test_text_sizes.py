@@ -6,7 +6,8 @@ import pytest
 
 from shardwire.encoding import build_table, encode_batch
 from shardwire.encoding.summaries import add_text_sizes
-from shardwire.transfer.shuffle.sampling import estimate_size_factors
+from shardwire.scan.sample_ranks import LargeRows
+from shardwire.transfer.shuffle.sampling import estimate_size_factors, find_skewed_buckets
 
 
 @pytest.mark.parametrize("null_share", [0, 0.3, 1])
@@ -40,3 +41,17 @@ def test_bucket_of_large_rows_gets_their_share():
     factors = estimate_size_factors(buckets, 160 * (buckets == 1), 50, 100, [100] * 4)
 
     assert factors == pytest.approx((0.2, 3.4, 0.2, 0.2))
+
+
+@pytest.mark.parametrize("row_bytes", [2_000, 300_000])
+def test_large_rows_count_only_for_a_bucket_that_has_more_than_its_share(row_bytes):
+    """Bucket 0 has half of 400 MB of large rows, and nine others share the rest."""
+    ranks = np.arange(400_000_000 // row_bytes) * 50
+    buckets, sizes = np.maximum(ranks // 50 % 18 - 8, 0), np.full(len(ranks), row_bytes)
+    weights = LargeRows(min_bytes=1000, stride_bytes=100_000).weigh_rows(ranks, sizes)
+
+    is_skewed = find_skewed_buckets(buckets, weights, sizes, np.full(10, 5e7))
+
+    assert np.count_nonzero(weights) <= 4300
+    assert weights[buckets == 0].sum() == pytest.approx(2e8, rel=0.1)
+    assert is_skewed.tolist() == [True] + [False] * 9

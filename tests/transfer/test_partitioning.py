@@ -362,7 +362,7 @@ def test_nodes_balance_by_bytes_if_row_sizes_depend_on_the_key(clusters):
 
 @pytest.fixture(scope="module")
 def refusals():
-    """Return the plan and the status of two pulls whose largest partition fits on no node."""
+    """Return the plan and the status of pulls whose largest partition fits on no node."""
     table = build_uneven_rows(range(8))
     data = pc.if_else(np.arange(len(table)) % 7 == 0, None, table["data"])
     tables = {"common": pa.table({"key": pc.less(table["key"], 8), "data": data})}
@@ -371,7 +371,14 @@ def refusals():
     data = values.take(np.where(is_large, is_large.cumsum() - 1, 100))
     keys = np.where(is_large, -1, np.arange(len(is_large)) % 1000)
     tables["rare"], results = pa.table({"key": keys, "data": data}), {}
-    with shardwire.LocalPlatform({"mother": 4, "lab": 6}, node_memory_bytes=32 << 20) as platform:
+    tables["missed"] = tables["rare"].rename_columns(["key", "unsampled"])
+    # An extent of these large rows has fewer rows than the sample's stride.
+    tables["adjacent"] = tables["rare"].sort_by("key")
+    with shardwire.LocalPlatform(
+        {"mother": 8, "lab": 6},
+        node_memory_bytes=32 << 20,
+        preload=["tests.transfer.uniform_samples"],
+    ) as platform:
         lab, options = platform.connect("lab"), {"partition_by": ["key"], "replicas": 1}
         for name, table in tables.items():
             platform.connect("mother").write(name, table, replicas=1)
@@ -385,10 +392,7 @@ def refusals():
     return results
 
 
-KP2 = pytest.mark.xfail(raises=AssertionError, strict=True, reason="KP2: the sample misses them")
-
-
-@pytest.mark.parametrize("name", ["common", pytest.param("rare", marks=KP2)])
+@pytest.mark.parametrize("name", ["common", "rare", "adjacent"])
 def test_partition_of_large_rows_is_refused_before_rows_move(refusals, name):
     plan, status = refusals[name]
 
@@ -397,8 +401,8 @@ def test_partition_of_large_rows_is_refused_before_rows_move(refusals, name):
     assert status.wire_bytes == 0
 
 
-def test_partition_of_rare_large_rows_fails_once_it_is_measured(refusals):
-    assert "larger rows than others" in refusals["rare"][1].error
+def test_partition_of_missed_large_rows_fails_once_it_is_measured(refusals):
+    assert "larger rows than others" in refusals["missed"][1].error
 
 
 def test_colocation_needs_a_grant_on_the_other_array(clusters):

@@ -115,3 +115,22 @@ def test_truncated_keys_of_a_sample_change_no_result(lab, mother, array_name, op
     actual = lab.read(array_name).read_all()
     actual = actual if option == "sort_by" else actual.sort_by("key")
     assert actual.equals(table.sort_by("key"))
+
+
+@pytest.mark.parametrize(("row_count", "large_count"), [(100_000, 1), (100_000, 60), (5_000, 60)])
+def test_plan_has_the_rare_large_rows_of_one_key(clusters, row_count, large_count):
+    """KP2. They have 60 MB together, and are cut into buckets, so no task needs copies of all."""
+    ids, generator = np.arange(row_count), np.random.default_rng(0)
+    is_large = np.isin(ids, generator.choice(ids, large_count, replace=False))
+    values = pa.array([generator.bytes(60_000_000 // large_count) for _ in range(large_count)])
+    data = values.take(pa.array(is_large.cumsum() - 1, mask=~is_large))
+    table = pa.table({"key": np.where(is_large, -1, ids % 1000), "data": data})
+    clusters.mother.write("rare", table)
+    options = {"partition_by": ["key"], "sort_by": ["key"]}
+
+    plan = clusters.lab.plan_pull("mother", "rare", **options)
+    clusters.lab.pull("mother", "rare", **options).wait(120, replicated=True)
+
+    assert plan.largest_partition_bytes == pytest.approx(60e6, rel=0.05)
+    assert large_count == 1 or plan.peak_bytes < 5 * 60e6
+    assert clusters.lab.read("rare").read_all().sort_by("key").equals(table.sort_by("key"))

@@ -35,20 +35,27 @@ class Buckets(Struct, frozen=True, array_like=True):
 
 
 def choose_buckets(
-    keys: pa.Table, ranks: Words, schema: pa.Schema, order: RowOrder, samples_per_bucket: float
+    keys: pa.Table,
+    ranks: Words,
+    schema: pa.Schema,
+    order: RowOrder,
+    samples_per_bucket: float,
+    weights: Words | None = None,
 ) -> tuple[Buckets, Indices]:
     """Cut each partition into buckets with equal shares of a sample. Also returns each row's.
 
-    `keys` has the columns `order.key_indices` of the sampled rows, and `ranks` their ranks.
+    `keys` has the columns `order.key_indices` of the sampled rows, and `ranks` their ranks. A row
+    counts as many samples as its weight.
     """
     ranks = np.ascontiguousarray(ranks, np.int64)
+    weights = np.ones(len(ranks), np.int64) if weights is None else weights
     columns = {
         index: [pa.concat_arrays([normalize_array(chunk) for chunk in column.chunks or [empty]])]
         for index, column in zip(order.key_indices, keys.columns, strict=True)
         for empty in [pa.nulls(0, schema.field(index).type)]
     }
     partitions = _hash_rows(columns, len(ranks), order)
-    sample_counts = np.bincount(partitions, minlength=order.partition_count)
+    sample_counts = np.bincount(partitions, weights, order.partition_count).astype(np.int64)
     bucket_counts = np.maximum(np.ceil(sample_counts / samples_per_bucket), 1).astype(np.int64)
     bucket_partitions = np.arange(order.partition_count).repeat(bucket_counts)
     # The index of each bucket within its partition.
@@ -60,7 +67,9 @@ def choose_buckets(
     if indices.any():
         sorted_columns = (columns[key.column_index][0] for key in order.sort_keys)
         arrays = [pa.array(partitions), *sorted_columns, pa.array(ranks)]
-        boundaries = _encode_boundaries(_take_sorted(arrays, order, cuts[indices > 0]), order)
+        rows = _sort_rows(arrays, order)
+        rows = rows[weights[rows].cumsum().searchsorted(cuts[indices > 0], "right")]
+        boundaries = _encode_boundaries([array.take(rows) for array in arrays], order)
     buckets = Buckets(boundaries, tuple(bucket_partitions.tolist()))
     return buckets, assign_buckets(columns, ranks, order, buckets)
 
@@ -109,12 +118,11 @@ def _hash_rows(columns: Mapping[int, Column], row_count: int, order: RowOrder) -
     return partitions
 
 
-def _take_sorted(arrays: list[pa.Array], order: RowOrder, positions: Words) -> list[pa.Array]:
+def _sort_rows(arrays: list[pa.Array], order: RowOrder) -> Indices:
     """`arrays` are the partitions, the sort keys and the ranks of some rows."""
     directions = [False, *(key.is_descending for key in order.sort_keys), False]
     columns = zip(([array] for array in arrays), directions, strict=True)
-    rows = sort_keys(build_keys(columns, len(arrays[0])))
-    return [array.take(rows[positions]) for array in arrays]
+    return sort_keys(build_keys(columns, len(arrays[0])))
 
 
 def _encode_boundaries(arrays: list[pa.Array], order: RowOrder) -> bytes:
@@ -126,9 +134,8 @@ def _encode_boundaries(arrays: list[pa.Array], order: RowOrder) -> bytes:
             pc.binary_slice(array, 0, limit) if array.type == pa.large_binary() else array
             for array in arrays
         ]
-        batch = pa.record_batch(
-            _take_sorted(truncated, order, np.arange(count)), list(map(str, range(len(arrays))))
-        )
+        batch = pa.record_batch(truncated, list(map(str, range(len(arrays)))))
+        batch = batch.take(_sort_rows(truncated, order))
         sink = pa.BufferOutputStream()
         with pa.ipc.new_stream(sink, batch.schema) as writer:
             writer.write_batch(batch)

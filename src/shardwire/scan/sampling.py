@@ -1,9 +1,8 @@
 """Samples some columns of a shard's selected rows, for a pull that partitions or sorts.
 
-The sample has one row from each stratum of `stride` slice ranks. Which one depends on the ranks
-alone, so it is the same on every holder and for every division into extents. Only the blocks of
-the sampled columns are read. Of the others, the headers show how much reordering can enlarge them,
-and the offsets of strings which keys have large rows. Computed strings are evaluated for that.
+scan/sample_ranks.py chooses the rows. Only the blocks of the sampled columns are read. Of the
+others, the headers show how much reordering can enlarge them, and the offsets of strings which keys
+have large rows. Computed strings are evaluated for that.
 """
 
 from collections.abc import Callable, Iterable
@@ -12,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from shardwire.encoding import (
@@ -28,10 +28,15 @@ from shardwire.encoding import (
     list_set_bits,
 )
 from shardwire.encoding.bitmaps import build_bitmap, count_bitmap_words
-from shardwire.encoding.jit import Words
 from shardwire.encoding.layout import KIND, STRING, TEXT_BYTES, read_header
 from shardwire.encoding.pieces import resolve_ranges
-from shardwire.encoding.summaries import add_text_sizes
+from shardwire.encoding.summaries import (
+    ENTRY_BYTES,
+    ROWS,
+    SUFFIX_BYTES,
+    add_text_sizes,
+    summarize_blocks,
+)
 from shardwire.errors import InvalidRequestError
 from shardwire.limits import check_limit
 from shardwire.reordering import ColumnSummary, join_summaries, merge_summaries, summarize_columns
@@ -42,6 +47,7 @@ from shardwire.scan.engine import ScanEngine, ShardScan
 from shardwire.scan.leases import ExtentLease
 from shardwire.scan.messages import BatchReport, ExtentBatch, SignedShard
 from shardwire.scan.projection import compile_projection
+from shardwire.scan.sample_ranks import LargeRows, list_sample_ranks
 from shardwire.scan.selection import Selection
 
 MAX_SAMPLE_ROW_COUNT = 1 << 18
@@ -60,6 +66,7 @@ class SampleRequest(Struct, frozen=True):
     stride: int
     # Positions in ScanTicket.columns.
     column_indices: tuple[int, ...]
+    large_rows: LargeRows | None = None
     suspects: tuple[int, ...] = ()
     # The bytes of the encoded sample that the caller has.
     offset: int = 0
@@ -72,6 +79,8 @@ class SamplePart(Struct, frozen=True, array_like=True):
     blocks: tuple[bytes, ...]
     # The logical size of the keys before their truncation.
     key_bytes: int
+    # The first rank of each extent that the part covers. Without rows, it has no blocks.
+    extent_ranks: tuple[int, ...]
 
 
 class ShardSample(Struct, frozen=True):
@@ -114,16 +123,6 @@ SAMPLE_EXTENTS = Endpoint(
 )
 
 
-def list_sample_ranks(start: int, stop: int, stride: int) -> Words:
-    """Return the sample's ranks in [start, stop). Their jitter hides any period of the keys."""
-    strata = np.arange(start // stride, -(-stop // stride), dtype=np.uint64)
-    mixed = (strata + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)
-    mixed = (mixed ^ (mixed >> np.uint64(31))) * np.uint64(0xBF58476D1CE4E5B9)
-    jitter = (mixed >> np.uint64(16)) % np.uint64(stride)
-    ranks: Words = (strata * np.uint64(stride) + jitter).astype(np.int64)
-    return ranks[(ranks >= start) & (ranks < stop)]
-
-
 def check_sample_request(selection: Selection, request: SampleRequest) -> None:
     indices, column_count = request.column_indices, len(selection.ticket.columns)
     has_columns = indices and len(set(indices)) == len(indices) and min(indices) >= 0
@@ -131,6 +130,8 @@ def check_sample_request(selection: Selection, request: SampleRequest) -> None:
         raise InvalidRequestError(f"column_indices must be distinct, and below {column_count=}")
     if not (0 <= request.start <= request.stop < 1 << 62 and 0 < request.stride < 1 << 62):
         raise InvalidRequestError("a sample needs 0 <= start <= stop and a positive stride")
+    if request.large_rows and not all(0 < size < 1 << 62 for size in astuple(request.large_rows)):
+        raise InvalidRequestError(f"the sizes of {request.large_rows} must be positive")
     if request.offset < 0:
         raise InvalidRequestError(f"offset={request.offset} must not be negative")
     row_count = (request.stop - request.start) // request.stride
@@ -151,10 +152,12 @@ async def sample_shard(
     sample = earlier or ShardSample((), merge_summaries([]), computed_indices)
     selected = counter.selected
     offsets = np.minimum(request.start + selected.offsets, request.stop)
-    ranks = list_sample_ranks(request.start, int(offsets[-1]), request.stride)
-    earlier_ranks = np.frombuffer(b"".join(part.ranks for part in sample.parts), np.int64)
-    ranks = np.setdiff1d(ranks, earlier_ranks, assume_unique=True)
-    sampled = np.unique(offsets.searchsorted(ranks, "right") - 1)
+    sampled = np.flatnonzero(np.diff(offsets))
+    if not request.large_rows:
+        ranks = list_sample_ranks(request.start, int(offsets[-1]), request.stride)
+        sampled = np.unique(offsets.searchsorted(ranks, "right") - 1)
+    covered_ranks = [rank for part in sample.parts for rank in part.extent_ranks]
+    sampled = sampled[~np.isin(offsets[sampled], covered_ranks)]
 
     async def sample_batch(node: int, batch: ExtentBatch, indices: Indices) -> BatchResult:
         positions = selected.indices.searchsorted(indices)
@@ -184,11 +187,12 @@ async def sample_extents(
     engine: ScanEngine, selection: Selection, request: SampleExtentsRequest
 ) -> SampleExtentsResponse:
     bounds = dict(zip(request.batch.first_rows, request.bounds, strict=True))
-    stride, indices = request.shard_request.stride, request.shard_request.column_indices
+    shard_request = request.shard_request
+    options = shard_request.stride, shard_request.column_indices, shard_request.large_rows
     scan, parts, summaries = engine.get_scan(selection.job, False), list[SamplePart](), []
 
     def sample_rows(extents: ExtentBatch) -> None:
-        arguments = [bounds[row] for row in extents.first_rows], stride, indices
+        arguments = [bounds[row] for row in extents.first_rows], *options
         with selection.lease_extents(extents) as lease:
             part, summary = scan.select_runner(extents)(_sample_lease, lease, *arguments)
         _add_parts(parts, [part])
@@ -201,6 +205,8 @@ async def sample_extents(
 
 def _add_parts(parts: list[SamplePart], added: list[SamplePart]) -> None:
     parts += added
+    row_count = sum(len(part.ranks) for part in parts) // 8
+    check_limit("row count of a sample", row_count, 2 * MAX_SAMPLE_ROW_COUNT)
     check_limit("byte count of a sample of the keys", measure_parts(parts), _MAX_SAMPLE_BYTES)
 
 
@@ -209,44 +215,65 @@ def measure_parts(parts: Iterable[SamplePart]) -> int:
 
 
 def _sample_lease(
-    lease: ExtentLease, bounds: list[tuple[int, int]], stride: int, column_indices: tuple[int, ...]
+    lease: ExtentLease,
+    bounds: list[tuple[int, int]],
+    stride: int,
+    column_indices: tuple[int, ...],
+    large_rows: LargeRows | None,
 ) -> tuple[SamplePart, ColumnSummary]:
-    ranks = [list_sample_ranks(start, stop, stride) for start, stop in bounds]
-    positions = [each - start for each, (start, _) in zip(ranks, bounds, strict=True)]
-    rows = _locate_rows(selected := lease.select_rows(), positions)
-    bitmaps = list(map(build_bitmap, rows, selected.row_counts.tolist()))
-    offsets = np.cumsum([0, *map(len, bitmaps[:-1])], dtype=np.int64)
-    selections = Selections(np.concatenate(bitmaps), offsets, selected.row_counts)
-    outputs = compile_projection(lease.outputs, lease.schema)
-    leased_indices = outputs.input_indices
+    outputs, selected = compile_projection(lease.outputs, lease.schema), lease.select_rows()
+    leased_positions = {index: position for position, index in enumerate(outputs.input_indices)}
 
     def take_columns(indices: Iterable[int]) -> BlockTable:
-        positions = {index: position for position, index in enumerate(leased_indices)}
-        entries = lease.table.entries.take(np.fromiter(map(positions.get, indices), int), axis=1)
-        return BlockTable(lease.table.memory, entries)
+        positions = np.fromiter(map(leased_positions.get, indices), int)
+        return BlockTable(lease.table.memory, lease.table.entries.take(positions, axis=1))
 
-    projection = compile_projection(tuple(lease.outputs[i] for i in column_indices), lease.schema)
-    table = take_columns(projection.input_indices)
-    pieces = projection.project_pieces(table, selections, resolve_ranges(table, selections, None))
-    keys = list_blocks(gather_extent(*pieces), 0)
     stored_indices = [output for output in lease.outputs if isinstance(output, int)]
-    stored, sizes = take_columns(stored_indices), [np.zeros(len(each), np.int64) for each in rows]
-    for extent, arguments in enumerate(zip(rows, sizes, strict=True)):
-        add_text_sizes(stored, extent, *arguments)
+    stored, computed_summaries = take_columns(stored_indices), []
+    sampled_ranks, sampled_sizes, bitmaps = [], [], []
+    for extent, (start, stop) in enumerate(bounds):
+        uniform_ranks = list_sample_ranks(start, stop, stride)
+        has_text = large_rows and (outputs.computed_strings or _has_sized_text(stored, extent))
+        ranks = np.arange(start, stop) if has_text else uniform_ranks
+        positions, sizes = (ranks - start).astype(np.int32), np.zeros(len(ranks), np.int64)
+        rows = _locate_rows(selected, extent, positions)
+        add_text_sizes(stored, extent, rows, sizes)
+        if outputs.computed_strings:
+            projection = compile_projection(outputs.computed_strings, lease.schema)
+            table = take_columns(projection.input_indices)
+            blocks = projection.compute_piece(table, selected, extent, stop - start)
+            add_text_sizes(computed := borrow_table([blocks]), 0, positions, sizes)
+            computed_summaries.append(summarize_columns(computed))
+        if large_rows and has_text:
+            is_sampled = large_rows.weigh_rows(ranks, sizes) > 0
+            is_sampled[uniform_ranks - start] = True
+            ranks, sizes, rows = ranks[is_sampled], sizes[is_sampled], rows[is_sampled]
+        sampled_ranks.append(ranks)
+        sampled_sizes.append(sizes)
+        bitmaps.append(build_bitmap(rows, int(selected.row_counts[extent])))
+    offsets = np.cumsum([0, *map(len, bitmaps[:-1])], dtype=np.int64)
+    selections = Selections(np.concatenate(bitmaps), offsets, selected.row_counts)
+    projection = compile_projection(tuple(lease.outputs[i] for i in column_indices), lease.schema)
+    table, keys = take_columns(projection.input_indices), []
+    if any(map(len, sampled_ranks)):
+        ranges = resolve_ranges(table, selections, None)
+        keys = list_blocks(gather_extent(*projection.project_pieces(table, selections, ranges)), 0)
     summaries = [summarize_columns(stored)] if stored_indices else []
-    if outputs.computed_strings:
-        projection, parts = compile_projection(outputs.computed_strings, lease.schema), []
-        table = take_columns(projection.input_indices)
-        for extent, (start, stop) in enumerate(bounds):
-            computed = borrow_table(
-                [projection.compute_piece(table, selected, extent, stop - start)]
-            )
-            add_text_sizes(computed, 0, positions[extent].astype(np.int32), sizes[extent])
-            parts.append(summarize_columns(computed))
-        summaries.append(merge_summaries(parts))
-    blocks = tuple(_truncate_keys(block).tobytes() for block in keys)
-    arrays = np.concatenate(ranks).tobytes(), np.concatenate(sizes).tobytes()
-    return SamplePart(*arrays, blocks, sum(map(get_logical_bytes, keys))), join_summaries(summaries)
+    summaries += [merge_summaries(computed_summaries)] if computed_summaries else []
+    part = SamplePart(
+        np.concatenate(sampled_ranks).tobytes(),
+        np.concatenate(sampled_sizes).tobytes(),
+        tuple(_truncate_keys(block).tobytes() for block in keys),
+        sum(map(get_logical_bytes, keys)),
+        tuple(start for start, _ in bounds),
+    )
+    return part, join_summaries(summaries)
+
+
+def _has_sized_text(table: BlockTable, extent: int) -> bool:
+    """add_text_sizes gives no bytes to the rows of a small dictionary."""
+    fields = summarize_blocks(BlockTable(table.memory, table.entries[extent : extent + 1])).T
+    return bool(fields[SUFFIX_BYTES].any() or (fields[ENTRY_BYTES] > fields[ROWS]).any())
 
 
 def _truncate_keys(block: Block) -> Block:
@@ -259,15 +286,12 @@ def _truncate_keys(block: Block) -> Block:
     return encode_column(pc.binary_slice(keys, 0, _MAX_KEY_BYTES))
 
 
-def _locate_rows(selections: Selections, positions: list[Words]) -> list[NDArray[np.int32]]:
-    """Return, of each extent's selected rows, those at its `positions`."""
-    located = []
-    for offset, row_count, kept in zip(
-        selections.offsets.tolist(), selections.row_counts.tolist(), positions, strict=True
-    ):
-        rows = kept.astype(np.int32)
-        if offset != ALL_ROWS:
-            words = selections.words[offset : offset + count_bitmap_words(row_count)]
-            rows = list_set_bits(words.view(np.uint8), row_count)[kept]
-        located.append(rows)
-    return located
+def _locate_rows(
+    selections: Selections, extent: int, positions: NDArray[np.int32]
+) -> NDArray[np.int32]:
+    """Return, of an extent's selected rows, those at `positions`."""
+    offset, row_count = int(selections.offsets[extent]), int(selections.row_counts[extent])
+    if offset == ALL_ROWS:
+        return positions
+    words = selections.words[offset : offset + count_bitmap_words(row_count)]
+    return list_set_bits(words.view(np.uint8), row_count)[positions]

@@ -33,6 +33,7 @@ from shardwire.scan.messages import (
     Size,
 )
 from shardwire.scan.pieces import sum_sizes
+from shardwire.scan.sample_ranks import LargeRows
 from shardwire.scan.sampling import SAMPLE_SHARD, SampleRequest, ShardSample
 from shardwire.transfer.assignment import GroupedSizes, count_shard_rows
 from shardwire.transfer.messages import Snapshot
@@ -126,14 +127,20 @@ class SliceCounter:
         return shard_runs
 
     async def sample_shards(
-        self, snapshot: Snapshot, row_counts: Sequence[int], stride: int, columns: Sequence[int]
+        self,
+        snapshot: Snapshot,
+        row_counts: Sequence[int],
+        stride: int,
+        columns: Sequence[int],
+        large_rows: LargeRows | None,
     ) -> list[ShardSample]:
         """`row_counts` has the selected rows of each shard."""
         bounds = zip(snapshot.shards, pairwise(accumulate(row_counts, initial=0)), strict=True)
+        options = stride, tuple(columns), large_rows
         return await run_all(
             self._request_sample(snapshot, index, request)
-            for index, (shard, ranks) in enumerate(bounds)
-            for request in [SampleRequest(snapshot.ticket, shard, *ranks, stride, tuple(columns))]
+            for index, (shard, (start, stop)) in enumerate(bounds)
+            for request in [SampleRequest(snapshot.ticket, shard, start, stop, *options)]
             if row_counts[index]
         )
 

@@ -7,6 +7,7 @@ from shardwire.model.metadata import Shard
 from shardwire.reordering import Buckets, RowOrder
 from shardwire.rpc.endpoint import Access, Endpoint
 from shardwire.scan.chunks import ChunkOptions, ObjectRequest, StreamHeader
+from shardwire.scan.sample_ranks import LargeRows
 from shardwire.scan.sampling import ShardSample
 
 # Every node has this much working memory beside its store's budget.
@@ -64,6 +65,7 @@ class SliceSampleRequest(Struct, frozen=True):
     stride: int
     bucket_row_count: int
     samples: tuple[ShardSample, ...]
+    large_rows: LargeRows | None = None
 
 
 class SliceSample(Struct, frozen=True):
@@ -79,6 +81,9 @@ class SliceSample(Struct, frozen=True):
     key_bytes: float = 0.0
     # By bucket, a row's size over the mean. Empty unless some buckets clearly have larger rows.
     size_factors: tuple[float, ...] = ()
+    # By bucket, the text of the large rows of those keys that clearly have more than their share.
+    # `row_bytes` includes that text, and `size_factors` do not.
+    large_row_bytes: tuple[int, ...] = ()
 
 
 class BucketSizesRequest(Struct, frozen=True):

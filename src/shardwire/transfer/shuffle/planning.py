@@ -103,10 +103,14 @@ def create_planner(
         max((stripe.row_count for stripe in list_stripes(parts)), default=1),
     )
     task_row_count = int(min(max(batch_row_count, max_row_counts.max()), total.row_count))
-    factors = np.array(sample.size_factors or 1.0)
-    sizes = max_row_counts * row_bytes * factors + extent_bytes * (max_row_counts > 0)
-    task_bytes = int(max(task_row_count * row_bytes, (row_counts * row_bytes * factors).max()))
-    key_bytes = int(task_row_count * sample.key_bytes)
+    large_bytes = np.array(sample.large_row_bytes or 0)
+    small_share = max(0.0, 1 - large_bytes.sum() / max(1.0, total.row_count * row_bytes))
+    factors = small_share * np.array(sample.size_factors or 1.0)
+    sizes = max_row_counts * row_bytes * factors + large_bytes + extent_bytes * (max_row_counts > 0)
+    weighted_counts = row_counts * factors + large_bytes / (row_bytes or 1)
+    task_bytes = int(max(task_row_count, weighted_counts.max()) * row_bytes)
+    # Large rows are too frequent in the sample.
+    key_bytes = int(task_row_count * min(sample.key_bytes, max_row_bytes))
     plan = ShufflePlan(
         order=sample.order,
         buckets=sample.buckets,
@@ -122,7 +126,7 @@ def create_planner(
         size = int(stripe.row_count * row_bytes) + fragment_count * extent_bytes + MARGIN_BYTES
         return replace(stripe, stored_bytes=max(stripe.stored_bytes, size), is_staged=True)
 
-    costs = row_counts * factors if spec.partition == "bytes" else row_counts
+    costs = weighted_counts if spec.partition == "bytes" else row_counts
     estimates = BucketEstimates(row_counts, costs, sizes)
     staged = map_stripes(parts, stage_stripe)
     return ShufflePlanner(plan, staged, estimates, members, usable_nodes, spec, replicas)

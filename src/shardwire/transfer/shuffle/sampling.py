@@ -2,10 +2,12 @@
 
 import math
 from collections.abc import Sequence
+from functools import partial
 from itertools import chain
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from shardwire.arrays.placement import is_writable
 from shardwire.context import ControlContext
@@ -17,7 +19,6 @@ from shardwire.errors import CorruptDataError
 from shardwire.maintenance.jobs import run_job
 from shardwire.model.schema import deserialize_schema, has_string_blocks
 from shardwire.reordering import (
-    Buckets,
     RowOrder,
     choose_buckets,
     estimate_shuffled_row_bytes,
@@ -25,11 +26,8 @@ from shardwire.reordering import (
 )
 from shardwire.scan.messages import Size
 from shardwire.scan.pieces import sum_sizes
-from shardwire.scan.sampling import (
-    MAX_SAMPLE_ROW_COUNT,
-    SamplePart,
-    list_sample_ranks,
-)
+from shardwire.scan.sample_ranks import LargeRows, list_sample_ranks
+from shardwire.scan.sampling import MAX_SAMPLE_ROW_COUNT, SamplePart
 from shardwire.transfer.assignment import count_shard_rows
 from shardwire.transfer.messages import SliceSpec, Snapshot
 from shardwire.transfer.shuffle.arguments import resolve_order
@@ -51,6 +49,10 @@ _MIN_FRAGMENT_BYTES, _MIN_BLOCK_BYTES = 64 << 10, 2 << 10
 _BUCKET_COUNT_RANGE = (256, 2048)
 _MIN_SAMPLE_ROW_COUNT, _SAMPLES_PER_BUCKET = 1 << 15, 96
 _MAX_SAMPLE_BYTES = 32 << 20
+# A row is large if, as a uniform one, it would stand for more than this share of the slice's bytes.
+_MAX_UNIFORM_ROW_SHARE = 1e-3
+# About how many large rows a sample has at most, and how many of their keys if those are strings.
+_LARGE_ROW_COUNT, _LARGE_KEY_COUNT = 4096, 256
 _BUCKETS_PER_WEIGHT = 16
 # A bucket has larger rows if they exceed the mean by this many standard errors and this share.
 _ERROR_COUNT, _MIN_EXCESS_SHARE = 3, 0.1
@@ -77,6 +79,18 @@ def choose_stride(total: Size, schema: pa.Schema, order: RowOrder, bucket_row_co
     return math.ceil(max(1, strides, key_bytes / _MAX_SAMPLE_BYTES))
 
 
+def choose_large_rows(
+    total: Size, schema: pa.Schema, order: RowOrder, stride: int
+) -> LargeRows | None:
+    has_text = [get_format(data_type)[0] == STRING for data_type in schema.types]
+    if not any(has_text) or (stride == 1 and total.stored_bytes <= _BUCKET_STORED_BYTES):
+        return None
+    text_key_count = sum(has_text[index] for index in order.key_indices)
+    count = _LARGE_KEY_COUNT / text_key_count if text_key_count else _LARGE_ROW_COUNT
+    min_bytes = total.stored_bytes * _MAX_UNIFORM_ROW_SHARE / stride
+    return LargeRows(math.ceil(min_bytes), math.ceil(total.stored_bytes / count))
+
+
 async def fetch_sample(
     context: ControlContext,
     snapshot: Snapshot,
@@ -96,29 +110,57 @@ async def fetch_sample(
     bucket_row_count = choose_bucket_row_count(total, len(schema), max(1, multiple))
     stride = choose_stride(total, schema, order, bucket_row_count)
     row_counts = count_shard_rows(shard_runs)
-    samples = await counter.sample_shards(snapshot, row_counts, stride, order.key_indices)
+    large_rows = choose_large_rows(total, schema, order, stride)
+    samples = await counter.sample_shards(
+        snapshot, row_counts, stride, order.key_indices, large_rows
+    )
     sizes = (total.row_count, stride, bucket_row_count)
-    request = SliceSampleRequest(snapshot.schema, order, *sizes, tuple(samples))
+    request = SliceSampleRequest(snapshot.schema, order, *sizes, tuple(samples), large_rows)
     nodes = dict.fromkeys([context.config.node, *(member.node for member in members)])
     return await run_job(context, nodes, CHOOSE_BUCKETS, request)
 
 
 def evaluate_sample(request: SliceSampleRequest) -> SliceSample:
-    schema, order, samples = deserialize_schema(request.schema), request.order, request.samples
-    parts = [part for each in samples for part in each.parts]
-    buckets, assigned, text_sizes = _cut_buckets(request, parts)
-    sample_counts = tuple(np.bincount(assigned, minlength=len(buckets.partitions)).tolist())
+    schema, order, stride = deserialize_schema(request.schema), request.order, request.stride
+    parts = [part for each in request.samples for part in each.parts]
+    keys, ranks, text_sizes = _decode_sample(request, parts)
+    is_uniform = _find_uniform_rows(request, ranks)
+    # The last stratum is partial, and its row must not begin a further bucket.
+    samples_per_bucket = request.bucket_row_count / stride + (stride > 1)
+    cut_buckets = partial(choose_buckets, keys, ranks, schema, order, samples_per_bucket)
+    buckets, assigned = cut_buckets(is_uniform.astype(np.int64))
+    counts = np.bincount(assigned[is_uniform], minlength=len(buckets.partitions))
+    small_row_bytes = row_bytes = _estimate_row_bytes(request, schema, counts)
+    large_bytes = np.zeros(0, np.int64)
+    if large_rows := request.large_rows:
+        weights = large_rows.weigh_rows(ranks, text_sizes)
+        is_skewed = find_skewed_buckets(assigned, weights, text_sizes, counts * stride * row_bytes)
+        if (weights := weights * is_skewed[assigned]).any():
+            text_sizes = text_sizes * ~(is_skewed[assigned] & (text_sizes > large_rows.min_bytes))
+            # One task sorts a bucket, so these rows must not all be in one.
+            buckets, assigned = cut_buckets(is_uniform + weights // math.ceil(stride * row_bytes))
+            counts = np.bincount(assigned[is_uniform], minlength=len(buckets.partitions))
+            large_bytes = np.bincount(assigned, weights, len(counts)).astype(np.int64)
+            small_row_bytes = max(1.0, row_bytes - int(weights.sum()) / request.row_count)
+    sample_counts = tuple(counts.tolist())
+    sizes = (stride, request.bucket_row_count, row_bytes, len(schema))
+    key_bytes = sum(part.key_bytes for part in parts) / max(len(ranks), 1)
+    factors = estimate_size_factors(
+        assigned[is_uniform], text_sizes[is_uniform], small_row_bytes, stride, sample_counts
+    )
+    skew = factors, tuple(large_bytes.tolist())
+    return SliceSample(order, buckets, sample_counts, *sizes, key_bytes, *skew)
+
+
+def _estimate_row_bytes(request: SliceSampleRequest, schema: pa.Schema, counts: Words) -> float:
     # Each extent has its own dictionaries, so the rows of small buckets are larger.
-    extent_row_count = request.row_count / max(1, sum(map(bool, sample_counts)))
-    summary = merge_summaries(each.summary for each in samples)
+    extent_row_count = request.row_count / max(1, int(np.count_nonzero(counts)))
+    summary = merge_summaries(each.summary for each in request.samples)
     row_bytes = estimate_shuffled_row_bytes(summary, extent_row_count)
-    for index in samples[0].computed_indices if samples else ():
+    for index in request.samples[0].computed_indices if request.samples else ():
         kind, bit_count = get_format(schema.field(index).type)
         row_bytes += 0 if kind == STRING else bit_count / 8
-    sizes = (request.stride, request.bucket_row_count, row_bytes, len(schema))
-    key_bytes = sum(part.key_bytes for part in parts) / max(sum(sample_counts), 1)
-    factors = estimate_size_factors(assigned, text_sizes, row_bytes, request.stride, sample_counts)
-    return SliceSample(order, buckets, sample_counts, *sizes, key_bytes, factors)
+    return row_bytes
 
 
 def estimate_size_factors(
@@ -140,29 +182,45 @@ def estimate_size_factors(
     return tuple((means / np.average(means, weights=counts)).tolist())
 
 
-def _cut_buckets(
+def find_skewed_buckets(
+    buckets: Indices, weights: Words, text_sizes: Words, expected_bytes: NDArray[np.floating]
+) -> NDArray[np.bool_]:
+    """Return which buckets clearly have more than their share of the large rows.
+
+    `weights` are from LargeRows.weigh_rows. With equal rows, the buckets have `expected_bytes`.
+    """
+    sizes = np.bincount(buckets, weights, count := len(expected_bytes))
+    errors = np.sqrt(np.bincount(buckets, weights.astype(float) * (weights - text_sizes), count))
+    share = sizes.sum() / max(1.0, expected_bytes.sum())
+    return np.asarray(sizes - _ERROR_COUNT * errors > (share + _MIN_EXCESS_SHARE) * expected_bytes)
+
+
+def _decode_sample(
     request: SliceSampleRequest, parts: list[SamplePart]
-) -> tuple[Buckets, Indices, Words]:
-    """Also return each sampled row's bucket and text size."""
-    schema, order = deserialize_schema(request.schema), request.order
-    key_schema, batches = pa.schema(map(schema.field, order.key_indices)), []
+) -> tuple[pa.Table, Words, Words]:
+    """Return the keys, ranks and text sizes of the sampled rows, in the order of their ranks."""
+    schema = deserialize_schema(request.schema)
+    key_schema, batches = pa.schema(map(schema.field, request.order.key_indices)), []
     # Rows can then be taken from any parts, whose dictionaries differ.
     plain_schema = pa.schema(
         (each.name, pa.large_binary() if has_string_blocks(each.type) else each.type)
         for each in key_schema
     )
     ranks = np.frombuffer(b"".join(part.ranks for part in parts), np.int64)
-    for part in parts:
+    for part in (each for each in parts if each.ranks):
         blocks = [np.frombuffer(block, np.uint8).copy() for block in part.blocks]
         validate_blocks(blocks, len(part.ranks) // 8, plain_schema)
         batches += decode_batches(blocks, plain_schema)
     # The parts arrive in any order, and two holders may have sampled the same extent.
     ranks, positions = np.unique(ranks, return_index=True)
-    expected_ranks = list_sample_ranks(0, request.row_count, request.stride)
-    if not np.array_equal(ranks, expected_ranks):
-        raise CorruptDataError(f"the sample has {len(ranks)} rows, not {len(expected_ranks)}")
-    keys = pa.Table.from_batches(batches, plain_schema).take(positions)
-    # The last stratum is partial, and its row must not begin a further bucket.
-    samples_per_bucket = request.bucket_row_count / request.stride + (request.stride > 1)
     text_sizes = np.frombuffer(b"".join(part.text_sizes for part in parts), np.int64)
-    return *choose_buckets(keys, ranks, schema, order, samples_per_bucket), text_sizes[positions]
+    keys = pa.Table.from_batches(batches, plain_schema).take(positions)
+    return keys, ranks, text_sizes[positions]
+
+
+def _find_uniform_rows(request: SliceSampleRequest, ranks: Words) -> NDArray[np.bool_]:
+    expected_ranks = list_sample_ranks(0, request.row_count, request.stride)
+    is_uniform = np.isin(ranks, expected_ranks, assume_unique=True)
+    if (row_count := is_uniform.sum()) < len(expected_ranks):
+        raise CorruptDataError(f"the sample has {row_count} rows, not {len(expected_ranks)}")
+    return is_uniform
