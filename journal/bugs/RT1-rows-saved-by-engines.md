@@ -7,6 +7,7 @@
 |---|---|---|
 | Binary values in CSV | pandas writes `b'abc'` and DuckDB `\xFF`. That text was stored as the bytes, without an error. | A value that is entirely in one of these forms is decoded, if the column of the array is binary. Export writes bytes as they are, and quotes its header, so a file with a quoted header is not decoded. |
 | Local mean time in pandas' CSV | The offset `-04:56:02` was refused. | An offset may have seconds. |
+| Maps in pandas' Parquet | pandas saves each entry as a list, which was refused. | A list of two elements converts to an entry. |
 | Nested durations in DuckDB's Parquet | Refused as 12 bytes | `INTERVAL` is decoded at any depth. |
 
 - **Tests.** `test_bytes_return_from_csv` and those after it in `tests/arrays/test_converted_writes.py`.
@@ -18,5 +19,7 @@
   reader refuses that file, and nothing is stored. Only another Parquet decoder could read it. The error says to cast the
   column to a list before saving it. Test: `test_null_vectors_return_from_duckdb_parquet`, expected to fail.
 - **Nested values in CSV** are refused. Polars cannot write them, and pandas writes NumPy's rounded display.
+- **The engine cannot save it.** pandas fails on maps whose keys and values have no common type, and on nested UUIDs,
+  nanosecond times and unsigned integers from 2^63. Polars and DuckDB lack some types, such as `decimal256`.
 - **The engine changes the value.** pandas saves NaN as null, and in CSV also the empty string. Polars rounds the
   offset of a local mean time to minutes.

@@ -340,6 +340,35 @@ def test_local_mean_time_returns_from_pandas_csv(client, array_name, tmp_path):
     check_return(client, array_name, path, values.to_pylist())
 
 
+@pytest.mark.parametrize(
+    ("data_type", "rows"),
+    [
+        (pa.map_(pa.string(), pa.string()), [[("a", "x"), ("b", None)], [], None]),
+        (pa.map_(pa.int32(), pa.float64()), [None, [(1, 2.5), (3, 4.0)]]),
+        (pa.struct({"m": pa.map_(pa.int8(), pa.int64())}), [{"m": [(1, 2)]}, None]),
+    ],
+    ids=["text", "numbers", "nested"],
+)
+def test_maps_return_from_pandas_parquet(client, array_name, tmp_path, data_type, rows):
+    client.write(array_name, {"id": range(len(rows)), "value": pa.array(rows, data_type)})
+    save_rows("pandas", client.read(array_name), path := tmp_path / "rows.parquet")
+
+    check_return(client, array_name, path, rows)
+    client.write(array_name, pq.read_table(path).to_reader(), mode="append")
+    assert read_column(client, array_name) == 3 * rows
+
+
+@pytest.mark.parametrize("entry", [["a"], ["a", "b", "c"], None, [None, "b"]], ids=str)
+def test_map_refuses_a_list_that_is_no_entry(client, array_name, entry):
+    create_array(client, array_name, pa.map_(pa.string(), pa.string()))
+    values = pa.array([[["k", "v"], entry]])
+
+    with pytest.raises(InvalidRequestError, match="cannot hold"):
+        client.write(array_name, {"id": [1], "value": values}, mode="append")
+
+    assert read_column(client, array_name) == []
+
+
 def test_nested_durations_return_from_duckdb_parquet(client, array_name, tmp_path):
     step, fields = timedelta(hours=25, milliseconds=1), {"bytes": pa.binary(12)}
     fields["steps"] = pa.map_(pa.string(), pa.list_(pa.duration("us")))

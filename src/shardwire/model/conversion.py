@@ -6,6 +6,7 @@ A value is converted only to an equal one of its own kind, at any depth:
   it is.
 - Times with a zone are equal as instants. A date equals midnight without a zone.
 - Lists and vectors match by position, structs by field name, and maps as lists of their entries.
+  An entry may be a list of two elements, as pandas saves it.
 - A null has every type. Text, bytes, booleans and numbers never become one another.
 """
 
@@ -81,7 +82,14 @@ def can_convert(source: pa.DataType, target: pa.DataType) -> bool:
         return False
     if isinstance(source, pa.StructType):
         return all(can_convert(field.type, target[field.name].type) for field in source)
+    if _has_pairs(source, target):
+        item_type = source.field(0).type.field(0).type
+        return all(can_convert(item_type, field.type) for field in target.field(0).type)
     return not source.num_fields or can_convert(source.field(0).type, target.field(0).type)
+
+
+def _has_pairs(source: pa.DataType, target: pa.DataType) -> bool:
+    return isinstance(target, pa.MapType) and _get_kind(source.field(0).type) == "list"
 
 
 def _has_same_kind(source: pa.DataType, target: pa.DataType) -> bool:
@@ -191,6 +199,8 @@ def _convert_lists(values: pa.Array, target: pa.DataType) -> pa.Array:
     is_fixed = isinstance(target, pa.FixedSizeListType)
     if is_fixed and (is_wrong := is_valid & (lengths != target.list_size)).any():
         raise _build_value_error(values, is_wrong)
+    if _has_pairs(values.type, target):
+        elements = _build_entries(elements, target.field(0).type.names)
     padding_count = 0
     if is_fixed and values.null_count:
         # A null has elements too. It repeats those of a neighbor, unless they can be large.
@@ -206,6 +216,14 @@ def _convert_lists(values: pa.Array, target: pa.DataType) -> pa.Array:
     ]
     children = [_convert_child(elements, target.field(0), padding_count)]
     return pa.Array.from_buffers(target, len(values), buffers, children=children)
+
+
+def _build_entries(pairs: pa.Array, names: list[str]) -> pa.Array:
+    counts, items = split_lists(pairs)
+    if (is_wrong := ~_get_validity(pairs) | (view_numbers(counts) != 2)).any():
+        raise _build_value_error(pairs, is_wrong)
+    columns = [items.take(np.arange(start, len(items), 2)) for start in (0, 1)]
+    return pa.StructArray.from_arrays(columns, names)
 
 
 def _remove_views(values: pa.Array) -> pa.Array:
