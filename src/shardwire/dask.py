@@ -33,7 +33,9 @@ with require_extra("dask"):
     from dask.dataframe.extensions import make_array_nonempty
     from dask.dataframe.utils import UNKNOWN_CATEGORIES, meta_nonempty
     from dask.task_spec import Task
+    from distributed.shuffle._shuffle import DataFrameShuffleSpec
 
+    from shardwire.client.dask_shuffle import ExactShuffleSpec
     from shardwire.client.frame_types import find_frame_types
     from shardwire.client.pandas_frames import MIN_INEXACT_INTEGER, list_index_names
     from shardwire.client.pandas_objects import ExactObjectArray, ExactObjectDtype
@@ -134,6 +136,12 @@ class _PartitionReader:
             selected = {name: self._expressions[name] for name in names} or self._expressions
         reader = self._pinned.read(columns=selected, where=self._where, rows=row_range.rows)
         frame = self.types.convert_table(reader.read_all())[columns]
+        for label, dtype in frame.dtypes.items():
+            if isinstance(dtype, pd.ArrowDtype) and dtype != self.meta[label].dtype:
+                raise InvalidRequestError(
+                    f"column {label!r} has the value -2**63, which {self.meta[label].dtype} takes "
+                    "for NaT: exclude it with `where` or `columns`"
+                )
         if self.has_row_labels:
             frame.index = pd.RangeIndex.from_range(row_range.rows)
         return frame
@@ -159,7 +167,10 @@ def _resolve_host(host: str) -> tuple[str, ...]:
 
 
 class _SchedulerPlugin(distributed.SchedulerPlugin):  # type: ignore[misc]
-    """Data frames ignore annotations, so the scheduler finds the row ranges in fused tasks."""
+    """Places the reads near their rows, and makes the shuffles that follow them exact.
+
+    Data frames ignore annotations, so the scheduler finds the row ranges in fused tasks.
+    """
 
     name = "shardwire"
 
@@ -173,7 +184,8 @@ class _SchedulerPlugin(distributed.SchedulerPlugin):  # type: ignore[misc]
 
     def update_graph(self, scheduler: Any, *, tasks: list[Any], **arguments: Any) -> None:
         worker_hosts = self.list_worker_hosts()
-        for state in map(scheduler.tasks.__getitem__, tasks):
+        states = list(map(scheduler.tasks.__getitem__, tasks))
+        for state in states:
             if (row_range := next(_find_row_ranges(state.run_spec), None)) is None:
                 continue
             self._keys.add(state.key)
@@ -182,6 +194,19 @@ class _SchedulerPlugin(distributed.SchedulerPlugin):  # type: ignore[misc]
             # A restriction exempts a task from queuing, so set only one that excludes a worker.
             if is_free and hosts and hosts != worker_hosts:
                 state.host_restrictions, state.loose_restrictions = hosts, True
+        for state in states:
+            spec: Any = getattr(state.run_spec, "spec", None)
+            if type(spec) is DataFrameShuffleSpec and self._depends_on_read(state):
+                state.run_spec.spec = ExactShuffleSpec(**vars(spec))
+
+    def _depends_on_read(self, state: Any) -> bool:
+        pending, visited = [state], {state}
+        while pending and self._keys:
+            if (state := pending.pop()).key in self._keys:
+                return True
+            pending.extend(unvisited := state.dependencies - visited)
+            visited |= unvisited
+        return False
 
     def transition(self, key: Any, start: str, finish: str, *args: Any, **kwargs: Any) -> None:
         if finish == "forgotten" and key in self._keys:

@@ -200,3 +200,53 @@ def test_nested_timestamps_are_exact_when_clocks_change(zone):
     actual = convert_table(pa.table({"x": column}))["x"].to_list()
 
     assert describe_value(actual) == describe_value(column.to_pylist())
+
+
+@pytest.mark.parametrize("container", [None, "list", "struct", "map"])
+@pytest.mark.parametrize(
+    "data_type",
+    [ZONED, pa.timestamp("ns"), pa.timestamp("us"), pa.duration("ns"), pa.duration("us")],
+    ids=str,
+)
+def test_upsert_of_a_frame_keeps_the_least_time(client, array_name, data_type, container):
+    """VL5: NumPy takes its bits for NaT. The second chunk has no such value."""
+    build_column = CONTAINERS.get(container, lambda values: values)
+    parts = [
+        pa.table({"id": range(i, i + 3), "x": build_column(pa.array([value, 5, None], data_type))})
+        for i, value in [(0, -(2**63)), (3, 7)]
+    ]
+    client.write(array_name, table := pa.concat_tables(parts))
+
+    client.upsert(array_name, convert_table(table), on="id")
+
+    assert client.read(array_name).read_all().equals(table)
+
+
+@pytest.mark.parametrize(
+    "compute",
+    [
+        lambda x: x + x,
+        lambda x: 2 * x,
+        lambda x: x.astype(object) + x,
+        lambda x: x <= x,
+        lambda x: x.dropna().cumsum(),
+        lambda x: pd.Series([x.dropna().sum(), x.dropna().max(), x.any()]),
+        lambda x: x.to_frame().all(),
+        lambda x: x.groupby([0, 0, 1]).sum(),
+        lambda x: x.groupby([0, None, 1]).any(),
+    ],
+)
+def test_maps_with_nanoseconds_have_the_operations_of_objects(compute):
+    """VL6."""
+    column = pa.array([[("a", 1)], [("a", 2)], None], pa.map_(pa.string(), pa.timestamp("ns")))
+    actual = convert_table(pa.table({"x": column}))["x"]
+
+    assert repr(compute(actual).to_list()) == repr(compute(actual.astype(object)).to_list())
+
+
+def test_lists_with_nanoseconds_equal_themselves():
+    """VL6."""
+    frame = convert_table(pa.table({"x": pa.array([[1, 2], [3, 4], None], pa.list_(ZONED))}))
+
+    assert (frame["x"] == frame["x"]).to_list() == [True, True, False]
+    assert frame.compare(frame).empty

@@ -43,6 +43,7 @@ _OBJECT_KINDS: dict[str, Any] = {
     "dict": dict,
 }
 _TIME_KINDS = {"datetime", "date", "time", "timedelta"}
+_NUMPY_TIME_KINDS = {"datetime64", "timedelta64"}
 _MUTABLE_TYPES = (np.ndarray, bytearray, list, dict)
 _NULL_TYPE_NAMES = {"NoneType", "NAType", "NaTType", "MaskedConstant"}
 # Polars exports objects as their addresses, and 128-bit integers in a private format.
@@ -153,11 +154,11 @@ def _convert_objects(
     if kinds == {"ndarray", "list"}:
         dtype = next(value.dtype for value in values if isinstance(value, np.ndarray))
         return _convert_vectors([_convert_list_vector(value, dtype) for value in values])
-    if kinds in ({"time", "Arrow scalar"}, {"datetime", "Arrow scalar"}):
+    if len(kinds) == 2 and "Arrow scalar" in kinds and kinds & {*_TIME_KINDS, *_NUMPY_TIME_KINDS}:
         return _convert_mixed_times(values)
     if len(kinds) > 1 and kinds not in ({"int", "float"}, {"int", "Decimal"}):
         raise ValueError(f"its values mix the types {' and '.join(sorted(kinds))}")
-    if kinds & {"datetime64", "timedelta64"}:
+    if kinds & _NUMPY_TIME_KINDS:
         null = (np.datetime64 if kinds == {"datetime64"} else np.timedelta64)("NaT")
         if len(units := {v.dtype for v in values if v is not None} - {null.dtype}) > 1:
             raise ValueError(f"its values mix the types {' and '.join(sorted(map(str, units)))}")

@@ -18,6 +18,7 @@ from shardwire.system.cyclic_gc import defer_collections
 # A float64 of this magnitude can be a rounded integer.
 MIN_INEXACT_INTEGER = 2**53
 NANOSECOND_TIME = pa.time64("ns")
+_NAT_BITS = -(2**63)
 
 
 def convert_table(
@@ -46,12 +47,12 @@ def convert_table(
                 )
                 objects[field.name] = ExactObjectArray(rows) if is_exact else rows
                 table = table.set_column(index, field.name, pa.nulls(len(table)))
-        elif field.type == NANOSECOND_TIME:
-            is_required = field.name in nullable_names or any(map(_needs_objects, column.chunks))
+        elif field.type == NANOSECOND_TIME or _is_numpy_time_type(field.type):
+            is_required = field.name in nullable_names or any(map(_has_lost_time, column.chunks))
             if is_required and types_mapper(field.type) is None:
                 objects[field.name] = pd.arrays.ArrowExtensionArray(column)
                 table = table.set_column(index, field, pa.nulls(len(table), field.type))
-        elif field.name in nullable_names or _has_inexact_integers(column):
+        elif field.name in nullable_names or (column.null_count and has_inexact_integers(column)):
             nullable_columns[field.name] = column
     frame = table.to_pandas(**options)
     for name, column in nullable_columns.items():
@@ -86,7 +87,18 @@ def has_nanosecond_objects(data_type: pa.DataType, is_field: bool = False) -> bo
 
 
 def _is_nanosecond_type(data_type: pa.DataType) -> bool:
-    return isinstance(data_type, pa.TimestampType | pa.DurationType) and data_type.unit == "ns"
+    return _is_numpy_time_type(data_type) and data_type.unit == "ns"
+
+
+def _is_numpy_time_type(data_type: pa.DataType) -> bool:
+    return isinstance(data_type, pa.TimestampType | pa.DurationType)
+
+
+def _has_lost_time(array: pa.Array) -> bool:
+    """Return whether a time has nanoseconds, or a timestamp or a duration has the bits of NaT."""
+    if array.type == NANOSECOND_TIME:
+        return bool(_find_unrepresentable_times(array).any())
+    return bool(pc.min(array.view(pa.int64())).as_py() == _NAT_BITS)
 
 
 def _has_nanoseconds(column: pa.ChunkedArray) -> bool:
@@ -106,8 +118,8 @@ def _replace_level(index: pd.Index, level: int, values: Any) -> pd.Index:
     return pd.MultiIndex.from_arrays(levels) if len(levels) > 1 else levels[0]
 
 
-def _has_inexact_integers(column: pa.ChunkedArray) -> bool:
-    if column.type not in (pa.int64(), pa.uint64()) or not column.null_count:
+def has_inexact_integers(column: pa.ChunkedArray) -> bool:
+    if column.type not in (pa.int64(), pa.uint64()):
         return False
     bounds = pc.min_max(column).as_py().values()
     return any(abs(bound or 0) >= MIN_INEXACT_INTEGER for bound in bounds)
@@ -133,10 +145,11 @@ def _needs_objects(array: pa.Array, is_field: bool = False) -> bool:
     if types.is_integer(data_type) or (types.is_floating(data_type) and not is_field):
         return bool(array.null_count)
     if data_type == NANOSECOND_TIME:
-        return bool(_find_unrepresentable_times(array).any())
-    if types.is_timestamp(data_type) or types.is_duration(data_type):
+        return _has_lost_time(array)
+    if _is_numpy_time_type(data_type):
         # Arrow drops the zone of an element, and makes an integer of a field's nanoseconds.
-        return bool(getattr(data_type, "tz", None) or (is_field and data_type.unit == "ns"))
+        is_changed = getattr(data_type, "tz", None) or (is_field and data_type.unit == "ns")
+        return bool(is_changed) or _has_lost_time(array)
     if types.is_decimal(data_type):
         return bool(data_type.bit_width < 128)
     is_view = data_type in (pa.string_view(), pa.binary_view())
@@ -146,10 +159,12 @@ def _needs_objects(array: pa.Array, is_field: bool = False) -> bool:
 
 
 def _find_unrepresentable_times(array: pa.Array) -> NDArray[np.bool_]:
-    """Return a mask of the times and timestamps that no Python or pandas object can hold."""
+    """Return a mask of the times that no Python or pandas object can hold."""
     values = _view_integers(array)
     if array.type == NANOSECOND_TIME:
         return np.asarray(values % 1000 != 0)
+    if pa.types.is_duration(array.type):
+        return np.asarray(values == _NAT_BITS)
     if array.type.unit == "ns":
         # pandas' NaT, and the values whose local time may overflow.
         limit = 2**63 - 86_400 * 10**9
@@ -195,7 +210,12 @@ def _build_dict(entries: list[tuple[Any, Any]], map_form: str) -> dict[Any, Any]
 
 def _convert_elements(array: pa.Array, map_form: str | None) -> NDArray[Any]:
     if _is_nanosecond_type(array.type) and not has_nanosecond_objects(array.type):
-        return np.asarray(array.to_numpy(zero_copy_only=False, writable=True))
+        times = np.asarray(array.to_numpy(zero_copy_only=False, writable=True))
+        if indices := np.flatnonzero(_view_integers(array) == _NAT_BITS).tolist():
+            times = np.fromiter(times, object)
+            for index in indices:
+                times[index] = array[index]
+        return times
     is_float = pa.types.is_floating(array.type)
     if not (is_float or (pa.types.is_integer(array.type) and not array.null_count)):
         return _convert_objects(array, map_form)
@@ -224,7 +244,7 @@ def _convert_objects(array: pa.Array, map_form: str | None) -> NDArray[np.object
         )
         return values.take(np.asarray(array.indices.cast(pa.int64()).fill_null(-1)))
     is_timestamp, original, indices = pa.types.is_timestamp(array.type), array, list[int]()
-    if is_timestamp or array.type == NANOSECOND_TIME:
+    if _is_numpy_time_type(array.type) or array.type == NANOSECOND_TIME:
         indices = np.flatnonzero(mask := _find_unrepresentable_times(array)).tolist()
         array = pc.if_else(mask, pa.scalar(None, array.type), array) if indices else array
     if pa.types.is_integer(array.type):

@@ -4,6 +4,7 @@ Arrow infers microseconds for every pandas Timestamp and Timedelta in an ordinar
 """
 
 from collections.abc import Iterator, Sequence
+from functools import partialmethod
 from typing import Any, Self
 
 import numpy as np
@@ -14,6 +15,9 @@ from pandas.api.extensions import ExtensionArray, ExtensionDtype, take
 from pandas.api.indexers import check_array_indexer
 
 from shardwire.client.columns import convert_column
+
+# Those that lists, dicts and arrays of times have.
+_OPERATORS = ("eq", "ne", "lt", "le", "gt", "ge", "add", "radd", "sub", "rsub", "mul", "rmul")
 
 
 class ExactObjectDtype(ExtensionDtype):  # type: ignore[misc]
@@ -28,6 +32,8 @@ class ExactObjectDtype(ExtensionDtype):  # type: ignore[misc]
 
 
 class ExactObjectArray(ExtensionArray):  # type: ignore[misc]
+    """Operators, reductions and aggregations are those of an ordinary column of objects."""
+
     dtype = ExactObjectDtype()
 
     def __init__(self, objects: NDArray[np.object_]) -> None:
@@ -53,9 +59,6 @@ class ExactObjectArray(ExtensionArray):  # type: ignore[misc]
 
     def __setitem__(self, key: Any, value: Any) -> None:
         self._objects[check_array_indexer(self, key)] = value
-
-    def __eq__(self, other: object) -> Any:
-        return self._build_series().eq(getattr(other, "_objects", other)).to_numpy() & ~self.isna()
 
     @property
     def nbytes(self) -> int:
@@ -91,6 +94,32 @@ class ExactObjectArray(ExtensionArray):  # type: ignore[misc]
     def _concat_same_type(cls, to_concat: Sequence[Self]) -> Self:
         return cls(np.concatenate([each._objects for each in to_concat]))
 
+    @classmethod
+    def _wrap_result(cls, result: Any) -> Any:
+        values = np.array(result)
+        return cls(values) if values.dtype == object else values
+
+    def _apply_operator(self, name: str, other: Any) -> Any:
+        if isinstance(other, pd.Series | pd.Index | pd.DataFrame):
+            return NotImplemented
+        other = other._build_series() if isinstance(other, ExactObjectArray) else other
+        return self._wrap_result(getattr(self._build_series(), name)(other))
+
+    def _reduce(self, name: str, *, keepdims: bool = False, **options: Any) -> Any:
+        result = getattr(self._build_series(), name)(**options)
+        return self._wrap_result(pd.Series([result])) if keepdims else result
+
+    def _accumulate(self, name: str, **options: Any) -> Any:
+        return self._wrap_result(getattr(self._build_series(), name)(**options))
+
+    def _groupby_op(self, *, how: str, **options: Any) -> Any:
+        # pandas applies `_reduce` to each group for the other aggregations.
+        if how not in ("any", "all"):
+            return super()._groupby_op(how=how, **options)
+        keys = pd.Categorical.from_codes(options["ids"], range(options["ngroups"]))
+        groups = self._build_series().groupby(keys, observed=False)
+        return self._wrap_result(getattr(groups, how)(options["skipna"]))
+
     def _explode(self) -> tuple[ExtensionArray, NDArray[np.intp]]:
         elements = self._build_series().explode()
         counts = np.bincount(elements.index)
@@ -103,3 +132,8 @@ class ExactObjectArray(ExtensionArray):  # type: ignore[misc]
 
     def _build_series(self) -> pd.Series:
         return pd.Series(self._objects, dtype=object, copy=False)
+
+
+for _name in _OPERATORS:
+    _method = partialmethod(ExactObjectArray._apply_operator, f"__{_name}__")
+    setattr(ExactObjectArray, f"__{_name}__", _method)
