@@ -66,3 +66,20 @@ of 100-byte rows on 512 cores take 0.25 s for each such column, and on 32 cores 
 A computed column costs one evaluation, and a column that the frame later drops is still inspected,
 so wide arrays should pass `columns`. Only a flag in the catalog, that a record has every stored
 value, would spare those queries. It needs every write to maintain it, and was not built.
+
+## Searching instead of counting
+
+The counts above were not free: a node verifies every block that it aggregates. So `head()` took time
+in proportion to the array, and evaluated `where` on all of it. One row proves that a column has a
+null, a large integer or an unrecorded value. So stored columns now take a filter for such rows with a
+`LIMIT`, which ends at the first ones, and which bounds and headers otherwise answer.
+
+| Change | Effect, on 24 million rows and 3 shared cores |
+|---|---|
+| `x IS NULL AND where`, with a limit | 7 ms. `read_array(where=...).head()` took 0.42 s, and now about 0.1 s |
+| `x >= 2^53 OR x <= -2^53` | 4 ms. `NOT BETWEEN` took 35 ms, because bounds do not exclude it beside nulls |
+| The lists of recorded categories share 160 kB, instead of 2 kB each | 5,000 categories: 35 ms instead of 58 |
+| 400,000 rows show that a column has over 100,000 values | `DISTINCT` took 1.5 s for 200,000 values, whatever its `LIMIT` |
+
+A computed integer or boolean still takes one evaluation, because nothing else shows that it has no
+null. A dictionary with unrecorded values still takes `DISTINCT`, about 5 ns of a core for each row.

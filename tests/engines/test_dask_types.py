@@ -1,5 +1,6 @@
 """All partitions of a Dask frame have its declared dtypes, and a copy keeps every value."""
 
+import uuid
 from unittest.mock import Mock
 
 import dask.dataframe as dd
@@ -11,9 +12,10 @@ import pyarrow.parquet as pq
 import pytest
 from pandas.testing import assert_frame_equal
 
-from shardwire import EvaluationError
+from shardwire import EvaluationError, InvalidRequestError
 from shardwire.client import frame_types
 from shardwire.dask import read_array, write_array
+from shardwire.limits import MAX_FILTER_LENGTH
 from tests.engines.tables import VALUES
 from tests.engines.test_dask import write_thirds
 
@@ -347,3 +349,73 @@ def test_operations_keep_nested_nanoseconds(lab, array_name, operation):
     result = operation(read_array(lab, array_name)).compute()
 
     assert [row["time"].value for row in result["x"]] == [1001] * 4
+
+
+def test_timestamp_with_the_bits_of_nat_is_refused(lab, array_name):
+    """VL5."""
+    frame = read_three_partitions(lab, array_name, x=pa.array([1, 2, -(2**63)], "timestamp[ns]"))
+
+    with pytest.raises(InvalidRequestError, match=r"column 'x' has the value -2\*\*63"):
+        frame.compute()
+
+
+@pytest.mark.parametrize(
+    "where",
+    ["id < 2 AND {}.x > 0", "{}.x > 0", "id < 2 AND x > 0".ljust(MAX_FILTER_LENGTH - 4)],
+    ids=["excluded_shards", "all_shards", "long"],
+)
+def test_filter_of_a_read_is_accepted(lab, array_name, where):
+    """VL3: in a query, the name of the array also qualifies a column."""
+    columns = {"id": range(6), "x": [1, 2, 3, None, 5, 6], "y": [1, None, 3, 4, 5, 6]}
+    write_thirds(
+        lab, array_name, pa.table(columns | {array_name: [{"x": row} for row in range(6)]})
+    )
+    arguments = {"columns": {"id": "id", "y": "y"}, "where": where.format(f'"{array_name}"')}
+
+    actual = read_array(lab, array_name, **arguments).compute().reset_index(drop=True)
+
+    assert_frame_equal(actual, lab.read(array_name, **arguments).read_pandas())
+
+
+@pytest.mark.parametrize("where", [None, "id % 2 = 1", "id < 0"])
+def test_search_finds_the_nulls_and_large_values_of_every_column(lab, array_name, where):
+    """The nulls of `dense` fill the result of the first query."""
+    ids = range(300)
+    columns = {"id": ids, "dense": [None if row % 4 else row for row in ids]}
+    for name, value in {"exact": 2**53 - 1, "large": 2**53, "negative": -(2**53)}.items():
+        columns[name] = [*ids[:-4], value, None, 0, None]
+        columns[f"odd_{name}"] = [*ids[:-4], None, value, 0, None]
+    columns["even_null"] = [None, *ids[1:]]
+    columns["unsigned"] = pa.array([*ids[:-3], 2**64 - 1, 0, None], pa.uint64())
+    write_thirds(lab, array_name, pa.table(columns))
+
+    frame = read_array(lab, array_name, where=where)
+
+    assert_declared_dtypes(frame)
+    assert frame.dtypes.equals(lab.read(array_name, where=where).read_pandas().dtypes)
+
+
+def test_dtypes_of_stored_columns_take_no_aggregate(lab, array_name, monkeypatch):
+    """VC13: an aggregate scans all rows."""
+    names = pa.array([f"name {index}" for index in range(600)]).dictionary_encode()
+    write_thirds(lab, array_name, pa.table({"x": [None, *range(599)], "name": names}))
+    monkeypatch.setattr(frame_types, "_MAX_READ_ROW_COUNT", -1)
+    monkeypatch.setattr(lab, "query", query := Mock(wraps=lab.query))
+
+    frame = read_array(lab, array_name, where="lower(name) LIKE '%0'")
+
+    assert list(map(str, frame.dtypes)) == ["float64", "category"]
+    statements = [call.args[0] for call in query.call_args_list]
+    assert all(each.rstrip().endswith("LIMIT 1") for each in statements), statements
+
+
+def test_many_unrecorded_categories_are_found_in_the_first_rows(lab, array_name, monkeypatch):
+    """VC13. Random values exceed the size of the record."""
+    values = pa.array([uuid.uuid4().hex for _ in range(3000)]).dictionary_encode()
+    write_thirds(lab, array_name, pa.table({"name": values}))
+    monkeypatch.setattr(frame_types, "_MAX_READ_ROW_COUNT", -1)
+    monkeypatch.setattr(frame_types, "_MAX_CATEGORY_COUNT", 100)
+    monkeypatch.setattr(lab, "query", query := Mock(wraps=lab.query))
+
+    assert read_array(lab, array_name)["name"].dtype == "str"
+    assert not query.called

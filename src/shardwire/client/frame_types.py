@@ -1,6 +1,5 @@
 """Finds the pandas dtypes that every row range of a read has, whichever values it holds."""
 
-import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -18,6 +17,7 @@ from shardwire.client.pandas_frames import (
     MIN_INEXACT_INTEGER,
     NANOSECOND_TIME,
     convert_table,
+    has_inexact_integers,
     has_nanosecond_objects,
     list_index_names,
 )
@@ -33,9 +33,13 @@ from shardwire.query.messages import MAX_TIMEOUT_SECONDS
 _MAX_CATEGORY_COUNT = 100_000
 # With the longest names, a query of this many columns stays within the limit of its length.
 _MAX_QUERIED_COLUMN_COUNT = 80
-# As many lists of this size fit in a query too.
-_MAX_LISTED_CATEGORY_BYTES = 2000
+# The lists of categories in one query share these bytes.
+_MAX_LISTED_CATEGORY_BYTES = 160_000
 _QUERY_THREAD_COUNT = 8
+_SEARCH_ROWS_PER_COLUMN = 8
+_SAMPLE_ROWS_PER_CATEGORY = 4
+# Unlike NOT BETWEEN, bounds can exclude this in a column with nulls.
+_INEXACT_CONDITION = f"{{0}} >= {MIN_INEXACT_INTEGER} OR {{0}} <= -{MIN_INEXACT_INTEGER}"
 # Up to this many rows, and values in all, one read costs less than a query for each column.
 _MAX_READ_ROW_COUNT, _MAX_READ_VALUE_COUNT = 100_000, 20_000_000
 
@@ -91,14 +95,14 @@ def find_frame_types(
     ]
     selection = _Selection(pinned, texts, stored_names, where)
     fields = _list_unmasked_fields(empty)
-    magnitudes = selection.find_magnitudes(fields)
+    is_inexact = selection.find_nulls(fields)
     categories = selection.find_categories(open_fields, recorded)
     promoted_types = {
         field.name: field.type
         for field in fields
-        if field.type != pa.bool_() and magnitudes.get(field.name, math.inf) < MIN_INEXACT_INTEGER
+        if field.type != pa.bool_() and not is_inexact.get(field.name, True)
     }
-    nullable_names = magnitudes.keys() - promoted_types
+    nullable_names = is_inexact.keys() - promoted_types
     nullable_names.update(
         field.name
         for field in empty.schema
@@ -150,16 +154,19 @@ class _Selection:
         self._pinned, self._texts = pinned, texts
         self._stored_names, self._where = stored_names, where
         self._row_count = self._count_candidate_rows()
-        # Stored columns are inspected without the filter, which may cost more than they do,
+        # Stored dictionaries are inspected without the filter, which may cost more than they do,
         # unless it excludes shards.
         self._shard_filter = where if self._row_count < pinned.description.row_count else None
 
-    def find_magnitudes(self, fields: list[pa.Field]) -> dict[str, float]:
-        """Return the largest magnitude of each of `fields` that has a null, by name."""
+    def find_nulls(self, fields: list[pa.Field]) -> dict[str, bool]:
+        """Return, for each of `fields` that has a null, whether a float64 may round its values."""
         stored = [field for field in fields if field.name in self._stored_names]
-        complete_names = set(_map_batches(self._list_complete_names, stored))
-        fields = [field for field in fields if field.name not in complete_names]
-        return dict(_map_batches(self._query_magnitudes, fields))
+        computed = [field for field in fields if field.name not in self._stored_names]
+        return dict(
+            chain(
+                _map_batches(self._search_nulls, stored), _map_batches(self._count_nulls, computed)
+            )
+        )
 
     def find_categories(
         self, fields: list[pa.Field], recorded: Mapping[str, pa.Array]
@@ -171,15 +178,17 @@ class _Selection:
         ):
             table = self._read_columns(names, self._where).read_all()
             return {f.name: _list_categories(table[f.name], f, recorded[f.name]) for f in fields}
+        max_bytes = _MAX_LISTED_CATEGORY_BYTES / min(len(names) or 1, _MAX_QUERIED_COLUMN_COUNT)
         listed = [
             field
             for field in fields
             if field.name in self._stored_names
             and get_large_form(field.type.value_type) == pa.large_string()
             and len(recorded[field.name])
-            and recorded[field.name].nbytes <= _MAX_LISTED_CATEGORY_BYTES
+            and recorded[field.name].nbytes <= max_bytes
         ]
-        complete_names = set(_map_batches(partial(self._list_recorded_names, recorded), listed))
+        complete_names = {field.name for field in listed}
+        complete_names -= set(_map_batches(partial(self._search_unrecorded, recorded), listed))
         fields = [field for field in fields if field.name not in complete_names]
         results = map_parallel(
             lambda field: self._query_categories(field, recorded[field.name]),
@@ -208,43 +217,80 @@ class _Selection:
         name, version = self._pinned.description.name, self._pinned.description.version
         # A line break ends a comment. The comment that fixes now() must end the statement.
         bound = next(
-            (each for each in [*self._texts.values(), where or ""] if split_time(each)[1]), ""
+            (each for each in [*self._texts.values(), self._where or ""] if split_time(each)[1]), ""
         )
         clauses = [
             f"WHERE {where}" if where else "",
             limit,
             bound.removeprefix(split_time(bound)[0]),
         ]
-        sql = "\n".join([f"SELECT {', '.join(outputs)}", f"FROM {quote_name(name)}", *clauses])
+        # The array's name would qualify a dotted name, which in a read is a field of a struct.
+        source = f"FROM {quote_name(name)} AS {quote_name(version)}"
+        sql = "\n".join([f"SELECT {', '.join(outputs)}", source, *clauses])
         return self._pinned.client.query(sql, version=version, timeout=MAX_TIMEOUT_SECONDS)
 
-    def _list_complete_names(self, fields: Sequence[pa.Field]) -> list[str]:
-        """Return the stored columns that have no null. The nodes count by the blocks' headers."""
-        outputs = [f"count({self._texts[field.name]})" for field in fields]
-        result = self._run_query(["count(*)", *outputs], self._shard_filter)
-        total, *counts = (value.as_py() for [value] in result.columns)
-        return [field.name for field, count in zip(fields, counts, strict=True) if count == total]
+    def _search_columns(
+        self,
+        conditions: Mapping[str, str],
+        has_match: Callable[[str, pa.ChunkedArray], bool],
+        where: str | None,
+    ) -> set[str]:
+        """Return the columns whose condition holds on a row. `has_match` tests it on the client.
 
-    def _list_recorded_names(
+        A query ends at its first rows, and skips blocks whose bounds or headers exclude a match.
+        """
+        remaining = dict(conditions)
+        while remaining:
+            search = " OR ".join(remaining.values())
+            search = f"({search}) AND ({where}\n)" if where else search
+            outputs = [f"{self._texts[name]} AS c{index}" for index, name in enumerate(remaining)]
+            limit = 1 + _SEARCH_ROWS_PER_COLUMN * (len(remaining) - 1)
+            try:
+                table = self._run_query(outputs, search, f"LIMIT {limit}").rename_columns(
+                    [*remaining]
+                )
+            except InvalidRequestError:
+                # The filter fails on some row, or has become too long. A superset is safe.
+                return self._search_columns(conditions, has_match, None) if where else {*conditions}
+            if not (names := [name for name in remaining if has_match(name, table[name])]):
+                break
+            for name in names:
+                del remaining[name]
+            if len(table) < limit:
+                break
+        return conditions.keys() - remaining
+
+    def _search_nulls(self, fields: Sequence[pa.Field]) -> list[tuple[str, bool]]:
+        conditions = {field.name: f"{self._texts[field.name]} IS NULL" for field in fields}
+        names = self._search_columns(conditions, lambda _, values: values.null_count, self._where)
+        conditions = {
+            field.name: _INEXACT_CONDITION.format(self._texts[field.name])
+            for field in fields
+            if field.name in names and field.type.bit_width == 64
+        }
+        inexact_names = self._search_columns(
+            conditions, lambda _, values: has_inexact_integers(values), self._where
+        )
+        return [(name, name in inexact_names) for name in names]
+
+    def _search_unrecorded(
         self, recorded: Mapping[str, pa.Array], fields: Sequence[pa.Field]
     ) -> list[str]:
-        """Return the names of `fields` if no row has an unrecorded value, and otherwise none."""
+        """Return the names of the `fields` that have a value outside `recorded`."""
 
         def build_condition(name: str) -> str:
             values = recorded[name].cast(pa.large_string()).to_pylist()
             return f"{self._texts[name]} NOT IN ({', '.join(map(quote_text, values))})"
 
-        names = [field.name for field in fields]
-        where = " OR ".join(map(build_condition, names))
-        if self._shard_filter:
-            where = f"({self._shard_filter}\n) AND ({where})"
-        with suppress(InvalidRequestError):
-            if not self._run_query(["count(*)"], where)[0][0].as_py():
-                return names
-        return []
+        def has_unrecorded(name: str, column: pa.ChunkedArray) -> bool:
+            values = _unite_values(recorded[name], column)
+            return len(values) > len(recorded[name])
 
-    def _query_magnitudes(self, fields: Sequence[pa.Field]) -> list[tuple[str, float]]:
-        """Return the name and the largest magnitude of each field that has a selected null."""
+        conditions = {field.name: build_condition(field.name) for field in fields}
+        return list(self._search_columns(conditions, has_unrecorded, self._shard_filter))
+
+    def _count_nulls(self, fields: Sequence[pa.Field]) -> list[tuple[str, bool]]:
+        """Like `_search_nulls`, with one evaluation of each expression."""
         # A float64 holds every narrower integer, so those need no bounds, and no scan.
         functions = [
             (field.name, function)
@@ -256,11 +302,15 @@ class _Selection:
             result = self._run_query(["count(*)", *outputs], self._where)
         except InvalidRequestError:
             # An expression fails on some row, or the statement exceeds a limit that a read meets.
-            return [(field.name, math.inf) for field in fields]
+            return [(field.name, True) for field in fields]
         row_count, *results = (value.as_py() or 0 for [value] in result.columns)
         values = dict(zip(functions, results, strict=True))
         return [
-            (name, max(-values.get((name, "min"), 0), values.get((name, "max"), 0)))
+            (
+                name,
+                max(-values.get((name, "min"), 0), values.get((name, "max"), 0))
+                >= MIN_INEXACT_INTEGER,
+            )
             for name in (field.name for field in fields)
             if values[name, "count"] < row_count
         ]
@@ -268,6 +318,8 @@ class _Selection:
     def _query_categories(self, field: pa.Field, recorded: pa.Array) -> pa.Array | None:
         """Appends, updates and expressions can give values that no recorded dictionary has."""
         where = self._shard_filter if field.name in self._stored_names else self._where
+        if not (len(recorded) or has_order(field)) and self._starts_with_many_values(field, where):
+            return None
         values, output = None, f"DISTINCT {self._texts[field.name]}"
         with suppress(InsufficientMemoryError, InvalidRequestError):
             [distinct] = self._run_query(
@@ -279,6 +331,20 @@ class _Selection:
         # Only the blocks have the order of several such values.
         with self._read_columns([field.name], where) as reader:
             return _read_categories((batch[0] for batch in reader), recorded, values)
+
+    def _starts_with_many_values(self, field: pa.Field, where: str | None) -> bool:
+        """Return whether the first rows exceed the limit of categories. DISTINCT scans all rows."""
+        limit = _SAMPLE_ROWS_PER_CATEGORY * _MAX_CATEGORY_COUNT
+        if self._row_count < _SAMPLE_ROWS_PER_CATEGORY * limit:
+            return False
+        with suppress(InvalidRequestError):
+            columns = {field.name: self._texts[field.name]}
+            [column] = (
+                self._pinned.read(columns=columns, where=where, limit=limit).read_all().columns
+            )
+            used = (chunk.dictionary.take(chunk.indices.unique()) for chunk in column.chunks)
+            return len(_unite_values(*used)) > _MAX_CATEGORY_COUNT
+        return False
 
 
 def _map_batches(
