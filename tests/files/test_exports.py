@@ -85,8 +85,10 @@ def test_export_can_be_appended(client, array_name, tmp_path, suffix, column_nam
         ("parquet", pa.array([0, -1], pa.date64())),
         ("parquet", pa.array([2**32 * 86_400_000], pa.date64())),
         ("parquet", pa.array([2**30], pa.time32("s"))),
+        ("parquet", pa.array([[2**31 * 86_400_000]], pa.list_(pa.date64()))),
+        ("parquet", pa.array([([2**31 * 86_400_000],)], pa.struct({"a": pa.list_(pa.date64())}))),
     ],
-    ids=["csv", "parquet", "wrapped", "time"],
+    ids=["csv", "parquet", "wrapped", "time", "list", "struct"],
 )
 def test_export_refuses_time_that_it_would_change(client, array_name, tmp_path, suffix, values):
     client.write(array_name, pa.table({"day": values}))

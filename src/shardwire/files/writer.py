@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import pyarrow as pa
@@ -13,7 +14,7 @@ from shardwire.errors import InvalidRequestError
 from shardwire.files.formats import COMPRESSION_CODECS, DELIMITERS, MAX_CSV_ROW_BYTES, FileFormat
 from shardwire.files.output_file import is_special_file, open_output
 from shardwire.files.parquet_concatenation import concatenate_parquet, serialize_parquet
-from shardwire.model.leaves import list_leaf_types, map_leaf_types, map_leaves
+from shardwire.model.leaves import iterate_leaves, list_leaf_types, map_leaf_types, map_leaves
 from shardwire.system.host_limits import count_cores
 
 # Each thread holds one row group or batch.
@@ -87,16 +88,22 @@ def _convert_table(table: pa.Table, schema: pa.Schema) -> pa.Table:
 def _check_time_values(file_format: FileFormat, table: pa.Table) -> pa.Table:
     """Refuse the values that Arrow's writers would truncate or wrap around."""
     for field, column in zip(table.schema, table.columns, strict=True):
-        # Nodes accept no such value inside a list or struct.
-        if not pa.types.is_temporal(field.type) or field.type not in _NARROWED_TIME_TYPES:
+        if not any(map(_is_narrowed, list_leaf_types(field.type))):
             continue
-        target, content = _NARROWED_TIME_TYPES[field.type]
-        if not column.cast(target, safe=False).cast(field.type, safe=False).equals(column):
-            raise InvalidRequestError(
-                f"column {field.name!r} has {content}, which the format {file_format} cannot "
-                "hold: export it to an Arrow file"
-            )
+        for leaf in chain.from_iterable(map(iterate_leaves, column.chunks)):
+            if not _is_narrowed(leaf.type):
+                continue
+            target, content = _NARROWED_TIME_TYPES[leaf.type]
+            if not leaf.cast(target, safe=False).cast(leaf.type, safe=False).equals(leaf):
+                raise InvalidRequestError(
+                    f"column {field.name!r} has {content}, which the format {file_format} cannot "
+                    "hold: export it to an Arrow file"
+                )
     return table
+
+
+def _is_narrowed(data_type: pa.DataType) -> bool:
+    return pa.types.is_temporal(data_type) and data_type in _NARROWED_TIME_TYPES
 
 
 def _replace_view_dictionary(data_type: pa.DataType) -> pa.DataType:
