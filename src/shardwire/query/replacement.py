@@ -95,7 +95,7 @@ class ReplacementWriter:
         if derivation is not None and is_delete:
             derived = self._delete_rows(base, derivation, rewritten)
         elif derivation is not None and not _is_overgrown(
-            base, derivation.extent, [*changed.values()], len(self._schema)
+            base, derivation.extent, changed, get_block, len(self._schema)
         ):
             derivation = self._replace_filter(derivation, len(self._schema))
             [derived] = self._derive_on_holders(
@@ -363,14 +363,22 @@ def _needs_split(row_count: int, logical_bytes: int) -> bool:
     return row_count > MAX_EXTENT_ROWS or (row_count > 1 and logical_bytes > _SPLIT_THRESHOLD_BYTES)
 
 
-def _is_overgrown(base: Extent, extent: Extent, changed: list[Block], column_count: int) -> bool:
+def _is_overgrown(
+    base: Extent, extent: Extent, changed: dict[int, Block], get_block: GetBlock, column_count: int
+) -> bool:
     """Return whether the `changed` blocks, not the shared ones, have made `extent` too large."""
     # Blocks below this limit total at most MAX_EXTENT_BYTES, however many changes enlarge them.
     max_block_bytes = MAX_EXTENT_BYTES / column_count
+    shared_sizes = (
+        get_logical_bytes(get_block(i)) for i in range(column_count) if i not in changed
+    )
     return (
         extent.logical_bytes > base.logical_bytes
         and _needs_split(extent.row_count, extent.logical_bytes)
-        and any(get_logical_bytes(block) > max_block_bytes for block in changed)
+        and any(get_logical_bytes(block) > max_block_bytes for block in changed.values())
+        # A split would only copy the large value that a block of over this size has.
+        and extent.logical_bytes - sum(size for size in shared_sizes if size > MAX_EXTENT_BYTES)
+        > MAX_EXTENT_BYTES
     )
 
 
