@@ -38,6 +38,14 @@ def test_exact_text_of_any_scale_is_parsed(data_type):
     assert values.to_pylist() == [*map(Decimal, texts), None]
 
 
+@pytest.mark.parametrize("data_type", TYPES, ids=str)
+def test_text_with_any_padding_is_parsed(data_type):
+    for count in range(90):
+        zeros = "0" * count
+        texts = [f"123.5{zeros}", f"-{zeros}123.5", f"123{zeros}e-{count}", f"0.{zeros}1e{count}"]
+        assert parse_numbers(pa.array(texts), data_type).to_pylist() == list(map(Decimal, texts))
+
+
 @pytest.mark.parametrize("scale", [-100, 100])
 def test_type_with_extreme_scale_is_parsed(scale):
     values = parse_numbers(pa.array([f"12e{-scale}", "0", None]), pa.decimal128(10, scale))

@@ -17,10 +17,12 @@ _NUMBER_PATTERN = re.compile(r"[+-]?(\d+(\.\d*)?|\.\d+)([eE][+-]?\d+)?", re.ASCI
 
 def parse_decimals(texts: pa.Array, target: pa.DataType) -> pa.Array:
     """Like Arrow's cast, for text of any scale."""
-    scales, max_exponent = _measure_scales(texts), _MAX_ARROW_EXPONENTS[target.bit_width]
+    digit_counts, scales = _measure_texts(texts)
+    max_exponent = _MAX_ARROW_EXPONENTS[target.bit_width]
     # Arrow first multiplies a negative scale out, and then rescales to `target`.
     is_in_range = np.abs(np.maximum(scales, 0) - target.scale) <= max_exponent
-    is_in_range &= scales >= -max_exponent
+    # Its digits overflow even if they are padding.
+    is_in_range &= (scales >= -max_exponent) & (digit_counts <= max_exponent)
     if is_in_range.all():
         return texts.cast(target)
     is_extreme = pc.and_(texts.is_valid(), ~is_in_range)
@@ -34,8 +36,8 @@ def parse_decimals(texts: pa.Array, target: pa.DataType) -> pa.Array:
     return pa.concat_arrays([others, extremes]).take(indices)
 
 
-def _measure_scales(texts: pa.Array) -> NDArray[np.float64]:
-    """Return the number of fraction digits minus the exponent, or NaN for an invalid exponent."""
+def _measure_texts(texts: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+    """Return the digits before each exponent, and the scale, or NaN for an invalid exponent."""
     texts = pc.ascii_lower(texts.fill_null(""))
     points, markers = (np.asarray(pc.find_substring(texts, each)) for each in ".e")
     has_exponent = markers >= 0
@@ -46,7 +48,8 @@ def _measure_scales(texts: pa.Array) -> NDArray[np.float64]:
         matches = pc.extract_regex(texts.filter(has_exponent), r"^[^e]*e(?P<exponent>[+-]?\d+)$")
         exponents = pc.struct_field(matches, "exponent").cast(pa.float64())
         scales[has_exponent] -= exponents.to_numpy(zero_copy_only=False)
-    return scales
+    signs = np.asarray(pc.starts_with(texts, "-"))
+    return stops - (points >= 0) - signs, scales
 
 
 def _parse_physical_value(text: str, target: pa.DataType) -> int:
