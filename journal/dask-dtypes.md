@@ -78,6 +78,7 @@ null, a large integer or an unrecorded value. So stored columns now take a filte
 |---|---|
 | `x IS NULL AND where`, with a limit | 7 ms. `read_array(where=...).head()` took 0.42 s, and now about 0.1 s |
 | `x >= 2^53 OR x <= -2^53` | 4 ms. `NOT BETWEEN` took 35 ms, because bounds do not exclude it beside nulls |
+| More than 8 columns are searched with a read | `read_array` of 100 columns and 2 million rows: 83 ms instead of 207. For 3 columns both take about 42 ms, and the query was kept: a filter that bounds exclude took it 6 ms, and a read 13 |
 | The lists of recorded categories share 160 kB, instead of 2 kB each | 5,000 categories: 35 ms instead of 58 |
 | 400,000 rows show that a column has over 100,000 values | `DISTINCT` took 1.5 s for 200,000 values, whatever its `LIMIT` |
 

@@ -30,7 +30,15 @@ def inspection(request, monkeypatch):
         monkeypatch.setattr(frame_types, "_MAX_READ_ROW_COUNT", -1)
 
 
+@pytest.fixture(params=["few_columns", "many_columns"])
+def search(request, monkeypatch):
+    """`read_array` searches few columns with a query, and many with a read."""
+    if request.param == "many_columns":
+        monkeypatch.setattr(frame_types, "_MAX_SEARCH_QUERY_COLUMN_COUNT", 0)
+
+
 with_inspections = pytest.mark.usefixtures("inspection")
+with_searches = pytest.mark.usefixtures("search")
 
 
 def read_three_partitions(client, name, **columns):
@@ -83,6 +91,7 @@ def test_computed_columns_have_one_dtype(lab, array_name):
         ("x % 2", None, "float64"),
     ],
 )
+@with_searches
 def test_integer_dtype_is_that_of_read_pandas(lab, array_name, expression, where, dtype):
     write_thirds(lab, array_name, pa.table({"x": [1, None, 2**53 + 1]}))
     arguments = {"columns": {"y": expression}, "where": where}
@@ -302,6 +311,7 @@ def test_shards_that_the_filter_excludes_are_not_inspected(lab, array_name):
 
 
 @pytest.mark.parametrize("where", [None, "row >= 2 -- comment"])
+@with_searches
 def test_columns_with_only_recorded_categories_share_one_query(lab, array_name, monkeypatch, where):
     """VC13."""
     values = ["it's", "", "a\\", "\n--", "é"]
@@ -364,6 +374,7 @@ def test_timestamp_with_the_bits_of_nat_is_refused(lab, array_name):
     ["id < 2 AND {}.x > 0", "{}.x > 0", "id < 2 AND x > 0".ljust(MAX_FILTER_LENGTH - 4)],
     ids=["excluded_shards", "all_shards", "long"],
 )
+@with_searches
 def test_filter_of_a_read_is_accepted(lab, array_name, where):
     """VL3: in a query, the name of the array also qualifies a column."""
     columns = {"id": range(6), "x": [1, 2, 3, None, 5, 6], "y": [1, None, 3, 4, 5, 6]}
@@ -378,6 +389,7 @@ def test_filter_of_a_read_is_accepted(lab, array_name, where):
 
 
 @pytest.mark.parametrize("where", [None, "id % 2 = 1", "id < 0"])
+@with_searches
 def test_search_finds_the_nulls_and_large_values_of_every_column(lab, array_name, where):
     """The nulls of `dense` fill the result of the first query."""
     ids = range(300)

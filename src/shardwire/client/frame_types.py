@@ -37,6 +37,8 @@ _MAX_QUERIED_COLUMN_COUNT = 80
 _MAX_LISTED_CATEGORY_BYTES = 160_000
 _QUERY_THREAD_COUNT = 8
 _SEARCH_ROWS_PER_COLUMN = 8
+# A read takes longer to start than a query, but less time for each column.
+_MAX_SEARCH_QUERY_COLUMN_COUNT = 8
 _SAMPLE_ROWS_PER_CATEGORY = 4
 # Unlike NOT BETWEEN, bounds can exclude this in a column with nulls.
 _INEXACT_CONDITION = f"{{0}} >= {MIN_INEXACT_INTEGER} OR {{0}} <= -{MIN_INEXACT_INTEGER}"
@@ -210,8 +212,11 @@ class _Selection:
         excluded = (plan.shards[index].shard.row_count for index in plan.excluded_indices)
         return sum(signed.shard.row_count for signed in plan.shards) - sum(excluded)
 
-    def _read_columns(self, names: list[str], where: str | None) -> pa.RecordBatchReader:
-        return self._pinned.read(columns={name: self._texts[name] for name in names}, where=where)
+    def _read_columns(
+        self, names: list[str], where: str | None, limit: int | None = None
+    ) -> pa.RecordBatchReader:
+        columns = {name: self._texts[name] for name in names}
+        return self._pinned.read(columns=columns, where=where, limit=limit)
 
     def _run_query(self, outputs: list[str], where: str | None, limit: str = "") -> pa.Table:
         name, version = self._pinned.description.name, self._pinned.description.version
@@ -241,13 +246,10 @@ class _Selection:
         """
         remaining = dict(conditions)
         while remaining:
-            search = " OR ".join(remaining.values())
-            search = f"({search}) AND ({where}\n)" if where else search
-            outputs = [f"{self._texts[name]} AS c{index}" for index, name in enumerate(remaining)]
             limit = 1 + _SEARCH_ROWS_PER_COLUMN * (len(remaining) - 1)
             try:
-                table = self._run_query(outputs, search, f"LIMIT {limit}").rename_columns(
-                    [*remaining]
+                table = self._fetch_rows(
+                    [*remaining], " OR ".join(remaining.values()), where, limit
                 )
             except InvalidRequestError:
                 # The filter fails on some row, or has become too long. A superset is safe.
@@ -259,6 +261,18 @@ class _Selection:
             if len(table) < limit:
                 break
         return conditions.keys() - remaining
+
+    def _fetch_rows(
+        self, names: list[str], condition: str, where: str | None, limit: int
+    ) -> pa.Table:
+        if where:
+            # The comment that fixes now() must end the filter.
+            text = split_time(where)[0]
+            condition = f"({condition}) AND ({text}\n){where.removeprefix(text)}"
+        if len(names) > _MAX_SEARCH_QUERY_COLUMN_COUNT:
+            return self._read_columns(names, condition, limit).read_all()
+        outputs = [f"{self._texts[name]} AS c{index}" for index, name in enumerate(names)]
+        return self._run_query(outputs, condition, f"LIMIT {limit}").rename_columns(names)
 
     def _search_nulls(self, fields: Sequence[pa.Field]) -> list[tuple[str, bool]]:
         conditions = {field.name: f"{self._texts[field.name]} IS NULL" for field in fields}
@@ -283,7 +297,7 @@ class _Selection:
             return f"{self._texts[name]} NOT IN ({', '.join(map(quote_text, values))})"
 
         def has_unrecorded(name: str, column: pa.ChunkedArray) -> bool:
-            values = _unite_values(recorded[name], column)
+            values = _unite_values(recorded[name], _list_used_values(column))
             return len(values) > len(recorded[name])
 
         conditions = {field.name: build_condition(field.name) for field in fields}
@@ -338,12 +352,8 @@ class _Selection:
         if self._row_count < _SAMPLE_ROWS_PER_CATEGORY * limit:
             return False
         with suppress(InvalidRequestError):
-            columns = {field.name: self._texts[field.name]}
-            [column] = (
-                self._pinned.read(columns=columns, where=where, limit=limit).read_all().columns
-            )
-            used = (chunk.dictionary.take(chunk.indices.unique()) for chunk in column.chunks)
-            return len(_unite_values(*used)) > _MAX_CATEGORY_COUNT
+            [column] = self._read_columns([field.name], where, limit).read_all().columns
+            return len(_list_used_values(column)) > _MAX_CATEGORY_COUNT
         return False
 
 
@@ -359,6 +369,17 @@ def _unite_values(*arrays: pa.Array | pa.ChunkedArray) -> pa.Array:
     chunks = [chunk for each in arrays for chunk in getattr(each, "chunks", [each])]
     binary_chunks = [chunk.cast(pa.large_binary()) for chunk in chunks]
     return pa.chunked_array(binary_chunks, pa.large_binary()).unique().drop_null()
+
+
+def _list_used_values(column: pa.ChunkedArray) -> pa.Array:
+    if not pa.types.is_dictionary(column.type):
+        return _unite_values(column)
+    return _unite_values(
+        *(
+            each.dictionary.cast(pa.large_binary()).take(each.indices.unique())
+            for each in column.chunks
+        )
+    )
 
 
 def _add_distinct_values(

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import accumulate, islice, pairwise
@@ -364,7 +364,11 @@ def _needs_split(row_count: int, logical_bytes: int) -> bool:
 
 
 def _is_overgrown(
-    base: Extent, extent: Extent, changed: dict[int, Block], get_block: GetBlock, column_count: int
+    base: Extent,
+    extent: Extent,
+    changed: Mapping[int, Block],
+    get_block: GetBlock,
+    column_count: int,
 ) -> bool:
     """Return whether the `changed` blocks, not the shared ones, have made `extent` too large."""
     # Blocks below this limit total at most MAX_EXTENT_BYTES, however many changes enlarge them.
