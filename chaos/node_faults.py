@@ -4,11 +4,12 @@ import random
 import shutil
 import signal
 import socket
+import subprocess
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -50,6 +51,29 @@ _BULK_SIGNALS = {
 
 class PreconditionError(Exception):
     """The planned fault has no target now, or would exceed the fault model."""
+
+
+@contextmanager
+def cut_from_etcd(platform: shardwire.LocalPlatform, node: LocalNode) -> Iterator[None]:
+    """Drop only the packets between `node` and etcd's client ports, in the platform's switch."""
+    assert node.namespace is not None
+    switch = node.namespace.rpartition("-")[0] + "-switch"
+    host, etcd_host = node.config.host, platform.network.caller_address
+    selectors = []
+    for endpoint in platform.get_catalog(node.config.cluster).endpoints:
+        port = endpoint.rpartition(":")[2]
+        selectors.append(f"from {host} to {etcd_host} ipproto tcp dport {port}")
+        selectors.append(f"from {etcd_host} to {host} ipproto tcp sport {port}")
+
+    def change_rules(action: str) -> None:
+        commands = "".join(f"rule {action} {each} pref 300 blackhole\n" for each in selectors)
+        subprocess.run(["ip", "-n", switch, "-batch", "-"], input=commands, text=True, check=True)
+
+    change_rules("add")
+    try:
+        yield
+    finally:
+        change_rules("delete")
 
 
 class NodeFaults:
@@ -120,6 +144,8 @@ class NodeFaults:
                 transfer_id = generator.choice(_wait_for_result(self._list_running)).request.id
                 self._cancel_pins(transfer_id)
                 return transfer_id
+            case "cut_catalog":
+                undo.enter_context(cut_from_etcd(self._platform, node))
             case "reset":
                 node.reset_connections()
             case "isolate" | "cut" | "cut_one_way" | "cut_pair" | "cut_clusters":

@@ -101,6 +101,15 @@ PROFILES = {
         is_sequential=True,
         workload=replace(_LIGHT, max_row_count=400_000, stall_timeout=15.0),
     ),
+    # The longer cuts start repair.
+    "catalog_cuts": Profile(
+        sender_mbit=2.0,
+        fault_count=8,
+        kinds=("cut_catalog",),
+        duration_ranges=((3.0, 8.0), (18.0, 23.0)),
+        is_sequential=True,
+        workload=replace(_LIGHT, max_row_count=400_000, stall_timeout=15.0),
+    ),
     "operations": Profile(
         fault_count=150,
         kinds=("kill", "pause", *_LOSS_KINDS, "drain", "revoke", "revoke_committed", "cancel_pin"),

@@ -16,6 +16,7 @@ _NODE_WEIGHTS = {
     "cut": 1,
     "cut_one_way": 2,
     "cut_pair": 3,
+    "cut_catalog": 1,
     "reset": 2,
     "corrupt": 3,
     "skew_clock": 2,
@@ -48,7 +49,7 @@ _WEIGHTS_BY_ROLE = {
 }
 FAULT_KINDS = sorted({kind for weights in _WEIGHTS_BY_ROLE.values() for kind in weights})
 NETWORK_KINDS = (
-    *("isolate", "cut", "cut_one_way", "cut_pair", "cut_clusters"),
+    *("isolate", "cut", "cut_one_way", "cut_pair", "cut_clusters", "cut_catalog"),
     *("reset", "flap", "flap_clusters", "slow_link"),
 )
 

@@ -73,3 +73,13 @@ at most 1.2 s during a cut between two nodes.
 
 A node with a slow command pings its successor five times a second. With one copy, a query no longer
 outlasts a cut of 2 to 7 s: it fails once the node is reported, as after a crash.
+
+## Delays that remain
+
+| ID | Delay | Why it stays |
+|---|---|---|
+| KA50 | With one copy, a query fails during a cut of 2 to 7 s | When the node is reported, a brief cut looks like a lasting one. Waiting for its end brings back [DC2](bugs/DC2-slow-failure-beside-a-cut-node.md) |
+| KA43 | Behind a relay, a silent node's hedge waits for a long scan | The failure report ends that wait after about 2 s, so passing suspects on early would gain at most 1.4 s. Not built |
+| KA40 | A write of 600,000 rows takes 5.7 s as one of two racks is paused | Not measured again. An upload of that size waits up to 4 s longer for a silent node, and the rack's nodes are reported in several rounds |
+| KA39 | A drain moved one or two arrays a second in a fault run | Not reproduced without that load: nine nodes on three cores drained 100 arrays in 4.6 s, and 400 in 14.7 s |
+| | `add_columns` took 3.1 to 3.7 s if it started with the fault | It waits 3 s for a holder, because giving up copies all of that holder's extents |

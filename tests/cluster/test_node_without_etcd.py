@@ -1,7 +1,6 @@
 """Changes and writes beside a node that has lost only its link to etcd."""
 
 import contextlib
-import subprocess
 import time
 
 import numpy as np
@@ -9,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 import shardwire
+from chaos.node_faults import cut_from_etcd
 from shardwire.arrays.messages import DESCRIBE_ARRAY, DescribeRequest
 from shardwire.model.metadata import list_holders
 from tests.polling import wait_until
@@ -21,28 +21,6 @@ pytestmark = [pytest.mark.requires_root, requires_etcd]
 def build_table(row_count):
     values = np.random.default_rng(0).integers(0, 1 << 60, row_count)
     return pa.table({"k": np.arange(row_count), "x": values})
-
-
-@contextlib.contextmanager
-def cut_from_etcd(platform, node):
-    """Drop only the packets between `node` and etcd's client ports, in the platform's switch."""
-    switch = node.namespace.rpartition("-")[0] + "-switch"
-    host, etcd_host = node.config.host, platform.network.caller_address
-    selectors = []
-    for endpoint in platform.get_catalog(node.config.cluster).endpoints:
-        port = endpoint.rpartition(":")[2]
-        selectors.append(f"from {host} to {etcd_host} ipproto tcp dport {port}")
-        selectors.append(f"from {etcd_host} to {host} ipproto tcp sport {port}")
-
-    def change_rules(action):
-        commands = "".join(f"rule {action} {each} pref 300 blackhole\n" for each in selectors)
-        subprocess.run(["ip", "-n", switch, "-batch", "-"], input=commands, text=True, check=True)
-
-    change_rules("add")
-    try:
-        yield
-    finally:
-        change_rules("delete")
 
 
 @contextlib.contextmanager

@@ -257,13 +257,8 @@ def test_query_that_exceeds_its_timeout_raises_a_timeout_error(has_trigger):
 
 @with_control
 @pytest.mark.idle_cores
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="JO17: in some runs, a starved worker delays updates",
-)
 def test_small_updates_are_prompt_beside_a_starved_worker(has_trigger):
-    """P3.a, known items 17 and 18: one worker is starved of CPU time. Fails intermittently."""
+    """P3.a, JO17: one worker is starved of CPU time."""
     with start_platform(3, 0) as platform:
         client, core = connect_to_node(platform, "mother", 0), max(os.sched_getaffinity(0))
         busy_loop = ["taskset", "-c", str(core), sys.executable, "-c", "while True: pass"]
