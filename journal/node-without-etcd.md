@@ -35,3 +35,7 @@ directions ran every 2 s, on arrays with one and two copies.
 | Three of 4, one of 2 | No mark. No call failed in 22 s, but they took up to 4.8 s, and those nodes' memory grew |
 
 Each node held new rows again 6 s after its link had returned.
+
+`python -m chaos local --profiles catalog_cuts --seeds 1` ran once on four cores, at six runnable threads for each. It found no
+wrong answer, loss or leak, but missed P3, with a p99 of up to 5.3 s. Without a fault, 3.5% of the calls took over 2 s. In the
+first two seconds of a cut 18% did, in the next four 8%, and later 3.3%. Until the mark, each step on that node waits 1.7 s for etcd.

@@ -8,7 +8,12 @@ import pytest
 import shardwire
 from shardwire.arrays.commit_routing import choose_commit_node
 from shardwire.cluster.members import Member
-from shardwire.errors import NodeUnreachableError, PermissionDeniedError, VersionMismatchError
+from shardwire.errors import (
+    ErrorReason,
+    NodeUnreachableError,
+    PermissionDeniedError,
+    VersionMismatchError,
+)
 from shardwire.rpc.endpoint import Empty
 from shardwire.rpc.protocol import ErrorMessage
 from shardwire.transfer import source_client
@@ -50,7 +55,7 @@ def test_slow_source_node_does_not_count_as_rejecting_the_certificate(monkeypatc
 
     async def call_source(context, address, *arguments):
         if address.node == 0:
-            raise PermissionDeniedError("its node rejects certificates from this CA")
+            raise PermissionDeniedError("untrusted CA", reason=ErrorReason.UNTRUSTED_ISSUER)
         return "answer", False
 
     async def call_control(address, endpoint, request, timeout):

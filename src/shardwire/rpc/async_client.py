@@ -8,7 +8,12 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from http import HTTPStatus
 
-from shardwire.errors import NodeUnreachableError, PermissionDeniedError, VersionMismatchError
+from shardwire.errors import (
+    ErrorReason,
+    NodeUnreachableError,
+    PermissionDeniedError,
+    VersionMismatchError,
+)
 from shardwire.model.metadata import NodeAddress
 from shardwire.rpc import frames, http, protocol
 from shardwire.rpc.credentials import create_tls_context, get_server_name
@@ -161,7 +166,8 @@ class AsyncClient:
                     f"cluster {address.cluster!r} does not trust cluster "
                     f"{self._credentials.cluster!r}: its node at {address.host} rejects "
                     f"certificates from {issuer!r}. Its operator must run `shardwire trust` "
-                    "and reload its nodes"
+                    "and reload its nodes",
+                    reason=ErrorReason.UNTRUSTED_ISSUER,
                 )
 
     async def _open_stream(self, target: tuple[NodeAddress, int, ssl.SSLContext]) -> Stream:
@@ -194,7 +200,7 @@ async def is_host_reachable(address: NodeAddress) -> bool:
 
 def is_trust_rejection(error: Exception) -> bool:
     """Whether `error` is one node's rejection of this node's CA, as opposed to a missing grant."""
-    return isinstance(error, PermissionDeniedError) and " rejects certificates from " in str(error)
+    return isinstance(error, PermissionDeniedError) and error.reason == ErrorReason.UNTRUSTED_ISSUER
 
 
 @contextmanager
@@ -205,7 +211,7 @@ def _convert_mismatch(
     try:
         yield
     except VersionMismatchError as error:
-        if address.cluster != credentials.cluster or "protocol version" not in str(error):
+        if address.cluster != credentials.cluster or error.reason != ErrorReason.PROTOCOL_VERSION:
             raise
         raise protocol.build_unreachable_error(address, port, endpoint_name, error) from error
 
