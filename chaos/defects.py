@@ -79,7 +79,7 @@ def _leak_reservations() -> None:
 
     def release_all_but_one_byte(release_reservation, store, intent_id):
         release_reservation(store, intent_id)
-        store._budget.reserve(f"leaked/{intent_id}", 1, sys.maxsize)
+        store._budget.reserve(f"leaked/{intent_id}", 1, sys.maxsize, uses_headroom=False)
 
     @wrap_attribute(main, "run_node")
     def run_with_leak(run_node, config, **options):
