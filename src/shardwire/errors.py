@@ -22,6 +22,8 @@ class ErrorReason(StrEnum):
     PARTIAL_EFFECT = "partial_effect"
     # The source is working, and asks for another PinRequest.
     COMPILING_FILTER = "compiling_filter"
+    # Only a holder that has restarted empty could take a change's copies, and only from a new scan.
+    RESTARTED_HOLDER = "restarted_holder"
 
 
 class ShardwireError(Exception):

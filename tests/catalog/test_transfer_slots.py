@@ -16,7 +16,7 @@ KEEPS_SLOT = pytest.mark.xfail(
 
 
 async def save_transfer_pin(catalog, transfer_id, phase):
-    ttl = _get_ttl(SimpleNamespace(stall_timeout=STALL_TIMEOUT), phase)
+    ttl = _get_ttl(SimpleNamespace(stall_timeout=STALL_TIMEOUT, needs_copies=True), phase)
     pin_id = get_pin_prefix("lab") + transfer_id
     pin = Pin(pin_id, "events", "v1", ttl, "lab", transfer_id, phase=phase, slot_ttl=STALL_TIMEOUT)
     return (await save_pin(catalog, pin, None)).pin

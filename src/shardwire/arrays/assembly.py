@@ -23,6 +23,7 @@ from shardwire.cluster.tasks import run_all, run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import (
     DataUnavailableError,
+    ErrorReason,
     InsufficientMemoryError,
     InvalidRequestError,
     PermissionDeniedError,
@@ -81,10 +82,13 @@ async def _replace_lost_copies(
         return shards
     restarted_nodes = {node for node in errors if type(errors[node]) is DataUnavailableError}
     # A node restores the copies of `base` by itself. They must not depend on this intent.
-    restarted_nodes -= list_holders(base)
-    return await add_staged_copies(
-        context, ticket, shards, failed_nodes, frozenset(restarted_nodes)
-    )
+    target_nodes = frozenset(restarted_nodes - list_holders(base))
+    try:
+        return await add_staged_copies(context, ticket, shards, failed_nodes, target_nodes)
+    except DataUnavailableError as error:
+        if restarted_nodes != target_nodes:
+            error.reason = ErrorReason.RESTARTED_HOLDER
+        raise
 
 
 async def add_staged_copies(

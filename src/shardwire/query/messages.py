@@ -182,6 +182,8 @@ class MutationJob(Struct, frozen=True):
     # If set, these apply in order. They assign the columns of `mutation`, which has the union of
     # their filters, and no filter reads those columns.
     steps: tuple[Mutation, ...] = ()
+    # Nodes reuse the results of an equal job. This differs once a holder has lost some of those.
+    generation: int = 0
 
 
 class RunMutationRequest(Struct, frozen=True):

@@ -13,6 +13,7 @@ from shardwire.arrays.commit_queue import Change
 from shardwire.arrays.mutations import build_node_ticket
 from shardwire.cluster.calls import get_peer_caller
 from shardwire.context import ControlContext
+from shardwire.errors import DataUnavailableError, ErrorReason
 from shardwire.expressions.scheduling import is_cheap_to_compile, run_compilation
 from shardwire.model.metadata import Ordering, Shard, Version
 from shardwire.model.schema import serialize_schema
@@ -70,7 +71,10 @@ async def match_appended_columns(
 
 
 async def scan_mutation(
-    context: ControlContext, version: Version, requests: Sequence[messages.MutateRequest]
+    context: ControlContext,
+    version: Version,
+    requests: Sequence[messages.MutateRequest],
+    generation: int = 0,
 ) -> ScanResult:
     request = requests[0]
     steps = tuple(each.mutation for each in requests) if len(requests) > 1 else ()
@@ -81,7 +85,7 @@ async def scan_mutation(
         return ScanResult(Change(version.shards, [0], None, _serialize_next_schema(plan), True))
     scan_revision = context.membership.revision
     ticket = build_node_ticket(context, version, request.intent_id)
-    job = messages.MutationJob(ticket, mutation, steps)
+    job = messages.MutationJob(ticket, mutation, steps, generation)
     suspects = get_peer_caller(context).list_live_suspects()
     message = messages.RunMutationRequest(job, request.timeout, version, suspects)
     response = await scan_version(
@@ -95,13 +99,18 @@ async def scan_mutation(
         and not response.reused_age_seconds
         and member_revision == scan_revision
     )
-    verified = await verify_staged_shards(
-        context,
-        ticket,
-        [*staged.values(), *filter(None, [response.inserted])],
-        checks_holders=not is_recent,
-        base=version.shards,
-    )
+    try:
+        verified = await verify_staged_shards(
+            context,
+            ticket,
+            [*staged.values(), *filter(None, [response.inserted])],
+            checks_holders=not is_recent,
+            base=version.shards,
+        )
+    except DataUnavailableError as error:
+        if generation or error.reason != ErrorReason.RESTARTED_HOLDER:
+            raise
+        return await scan_mutation(context, version, requests, context.membership.revision)
     changed = dict(zip(staged, verified, strict=False))
     shards = tuple(changed.get(index, shard) for index, shard in enumerate(version.shards))
     schema = _serialize_next_schema(plan) if response.row_count or mutation.columns else None

@@ -22,21 +22,29 @@ class InactivityTimer:
     @asynccontextmanager
     async def limit_inactivity(self, seconds: float) -> AsyncIterator[None]:
         """Raise TimeoutError. Ticks are counted, so a stall of this process accuses nobody."""
-        loop, tick_seconds = asyncio.get_running_loop(), seconds / _TICK_COUNT
-
-        tick: asyncio.TimerHandle
-
-        def count_tick(activity_count: int, silent_count: int) -> None:
-            nonlocal tick
-            silent_count = silent_count + 1 if activity_count == self._activity_count else 0
-            if silent_count < _TICK_COUNT:
-                tick = loop.call_later(tick_seconds, count_tick, self._activity_count, silent_count)
-            else:
-                timeout.reschedule(0)
-
         async with asyncio.timeout(None) as timeout:
-            tick = loop.call_later(tick_seconds, count_tick, self._activity_count, 0)
+            ticks: list[asyncio.TimerHandle] = []
+            self._schedule_tick(timeout, seconds / _TICK_COUNT, ticks, 0)
             try:
                 yield
             finally:
-                tick.cancel()
+                ticks.pop().cancel()
+
+    def _schedule_tick(
+        self,
+        timeout: asyncio.Timeout,
+        tick_seconds: float,
+        ticks: list[asyncio.TimerHandle],
+        silent_count: int,
+    ) -> None:
+        """`ticks` gets the latest one. A cycle would keep the task's result until a collection."""
+        activity_count = self._activity_count
+
+        def count_tick() -> None:
+            count = silent_count + 1 if activity_count == self._activity_count else 0
+            if count < _TICK_COUNT:
+                self._schedule_tick(timeout, tick_seconds, ticks, count)
+            else:
+                timeout.reschedule(0)
+
+        ticks[:] = [asyncio.get_running_loop().call_later(tick_seconds, count_tick)]

@@ -67,7 +67,7 @@ class SourceHolders:
             try:
                 return await call_holder(addresses[node])
             except DataUnavailableError as error:
-                errors[node] = error
+                errors[node] = error.with_traceback(None)
                 if isinstance(error, NodeUnreachableError):
                     self.failure_counts[node] += 1
         raise combine_holder_errors(errors, subject)
