@@ -165,8 +165,7 @@ class KeyUpload:
                         progress_time = max(progress_time, now - _MAX_DETECTION_SECONDS)
                     is_first = False
                     if now >= min(progress_time + stall_timeout, deadline_time):
-                        limit = "deadline" if now >= deadline_time else f"{stall_timeout=} s"
-                        message = f"the keys did not reach the {target} within {limit}: {error}"
+                        message = f"the keys did not reach the {target}: {error}"
                         raise KeyUploadError(message) from error
                     if now >= progress_time + timeout:
                         raise

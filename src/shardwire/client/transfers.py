@@ -252,7 +252,10 @@ class TransferCommands:
             with stage(is_joining=True):
                 return submit_pull()
         except KeyUploadError as error:
-            return submit_pull(str(error)[: messages.MAX_UPLOAD_ERROR_LENGTH])
+            cause = f"no progress for stall_timeout={request.stall_timeout} s"
+            if time.monotonic() >= limits.deadline_time:
+                cause = f"deadline={request.deadline} s passed"
+            return submit_pull(f"{cause}: {error}"[: messages.MAX_UPLOAD_ERROR_LENGTH])
 
     def _submit_pull(self, request: messages.PullRequest) -> Transfer:
         timeout = self._session.timeout
