@@ -14,7 +14,9 @@
   Eight peak at 1,965 MiB, and all succeed within 31 s. The refused ones peak at 1,764 MiB.
 - **Failed attempts.** With 512 MiB and 1/32 of the budget, the peak was 1,547 MiB, but two of eight
   queries ran out of time. Another allocator, or none of mimalloc's delay, saved little: the memory was in use.
-- **Still open.** By the code, one result of rows near the limit of 1 GiB exists twice while it is
-  serialized. `docs/sql.md` allows that, but the total in `docs/deployment.md` does not on budgets below about 10 GB.
+- **The same kind.** One `SELECT *` of 854 MiB took 3,483 MiB, and the idle node kept 2,502. The states
+  are now freed before their result is copied, by the thread that allocated them, and a held result
+  comes from the system's allocator. That query takes 2,564 MiB, and the node keeps 395.
+- **Still open.** Such a result exists twice while it is sorted, serialized or fetched. `docs/sql.md` allows that, but the total in `docs/deployment.md` does not on budgets below about 10 GB.
 - **Test.** `tests/query/test_large_states.py`, `tests/chaos/test_node_memory.py`.
 - **Cost.** On budgets from 2 to 64 GiB, concurrent large queries are retried sooner.

@@ -6,14 +6,14 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+import shardwire
 from shardwire.errors import OverloadedError
 from shardwire.model.schema import serialize_schema
 from shardwire.query import partitions
 from shardwire.query.groups import _run_group_by
 from shardwire.query.plan import compile_query
 from shardwire.query.results import QueryMemory, StateAccumulator
-
-MIB = 1 << 20
+from tests.support.resource_limits import MIB, limit_memory_growth, read_private_bytes
 
 
 def test_state_keeps_its_size_between_processes():
@@ -96,3 +96,25 @@ def test_large_states_share_a_limit_that_spares_the_largest_and_small_ones():
     memory.set_usage(object(), "first", 400 * MIB)
     memory.set_usage(object(), "small", 10 * MIB)
     memory.set_usage("result", "result", 500 * MIB)
+
+
+def test_large_result_exists_at_most_twice_and_is_then_freed():
+    """LM11. The result and its row indices take 256 MB."""
+    row_count, state_bytes = 4_000_000, 256_000_000
+    with shardwire.LocalPlatform({"lab": 1}, node_memory_bytes=2048 * MIB, core_count=1) as lab:
+        client, node = lab.connect("lab", timeout=120), lab.get_node("lab", 0)
+        client.write("t", {f"c{i}": np.arange(row_count) % (i + 2) for i in range(7)})
+        baseline_bytes = read_private_bytes(node)
+
+        with limit_memory_growth(node, 3 * state_bytes):
+            assert len(client.query("SELECT * FROM t")) == row_count
+
+        # The node may not yet have closed the call, which holds the result.
+        assert read_private_bytes(node) - baseline_bytes < 1.6 * state_bytes
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="LM11: a result exists twice")
+def test_limit_of_all_queries_leaves_room_for_the_processes():
+    """docs/deployment.md has the bound. A node's processes take about 400 MB without any query."""
+    budget_bytes = 4096 * MIB
+    assert 2 * QueryMemory(budget_bytes).query_limit + 4e8 <= 2e9 + 0.07 * budget_bytes

@@ -332,9 +332,16 @@ class _Query:
         scan = self._get_scan()
 
         def publish_table() -> ResultReference:
-            reference = results.publish_table(
-                build_table(), self._job.array, reader, scan_id, self._holds_result
-            )
+            is_large, table = states.byte_count > _MAX_UNTRIMMED_BYTES, build_table()
+            # Only this thread can return what Arrow has allocated for it.
+            if is_large:
+                release_free_memory()
+            arguments = self._job.array, reader, scan_id, self._holds_result
+            reference = results.publish_table(table, *arguments)
+            if is_large:
+                del table
+                states.close()
+                release_free_memory()
             if reference.holder is not None:
                 # A cancellation during build_table did not find this result.
                 if scan_id is not None and scan.job.is_cancelled:

@@ -142,9 +142,12 @@ class StateAccumulator:
         return bool(kept_bytes < _MAX_KEPT_SHARES[is_near_limit] * self.byte_count)
 
     def compute_result(self) -> pa.Table:
+        """Free the states, because the caller makes a further copy."""
         with self._lock, limit_value_bytes(self._memory.query_limit):
             self._require_open()
-            return self._plan.compute_result(self._prepare_merge())
+            result = self._plan.compute_result(self._prepare_merge())
+            self.states, self._sample, self._is_closed = [], [], True
+            return result
 
     def _require_open(self) -> None:
         if self._is_closed:
@@ -193,7 +196,8 @@ class ResultStore:
         if counter.size() > _MAX_INLINE_BYTES or is_held:
             self._memory.set_usage(result_id, result_id, counter.size())
         try:
-            data = pa.allocate_buffer(counter.size())
+            # Arrow's default allocator would keep the buffer after its fetch.
+            data = pa.allocate_buffer(counter.size(), pa.system_memory_pool())
             _write_table(table, pa.FixedSizeBufferWriter(data))
         except Exception:
             self._memory.release_usage(result_id)
