@@ -32,7 +32,7 @@ from shardwire.encoding import (
     measure_selections,
 )
 from shardwire.encoding.bitmaps import build_bitmap
-from shardwire.errors import DataUnavailableError, InsufficientMemoryError
+from shardwire.errors import DataUnavailableError, InsufficientMemoryError, NodeUnreachableError
 from shardwire.expressions.rows import GetBlock
 from shardwire.manifest.bounds import measure_block_bounds, update_bounds
 from shardwire.manifest.deletions import (
@@ -42,7 +42,7 @@ from shardwire.manifest.deletions import (
     read_deleted_rows,
 )
 from shardwire.manifest.lineage import NEW_ORIGIN, Ancestry, assign_ancestry, slice_ancestry
-from shardwire.model.metadata import Extent, generate_id
+from shardwire.model.metadata import Extent, NodeAddress, generate_id
 from shardwire.model.schema import serialize_schema
 from shardwire.query.extent_plan import Derivation, RewrittenBlocks
 from shardwire.query.messages import (
@@ -52,12 +52,14 @@ from shardwire.query.messages import (
     DeriveExtentsResponse,
 )
 from shardwire.rpc.data_server import DataCall
+from shardwire.rpc.suspects import Suspects
 from shardwire.store.segment import PAGE_BYTES
 from shardwire.system.checksum import compute_checksum
 
 _DERIVE_TIMEOUT_SECONDS = 0.5
 # Giving up on a holder costs a copy of every extent that it has, and the memory for that.
 _SHARE_TIMEOUT_SECONDS = 3.0
+_MAX_BYPASS_UTILIZATION = 0.75
 _UPLOAD_TIMEOUT_SECONDS = 60.0
 # An extent may grow to this size before it is split, because a split shares no blocks.
 _SPLIT_THRESHOLD_BYTES = 2 * MAX_EXTENT_BYTES
@@ -70,6 +72,9 @@ _MAX_VECTOR_SHARE = 1 / 128
 # New extents, and the store incarnation of each of their holders.
 Replacement = tuple[list[Extent], set[tuple[int, str]]]
 
+# Other calls suspect a node much sooner.
+_long_silent_holders = Suspects()
+
 
 class ReplacementWriter:
     def __init__(
@@ -80,6 +85,10 @@ class ReplacementWriter:
         self._context = context
         self._ticket = ticket
         self._owner = owner
+        # Full nodes cannot hold the copies that bypass a slow holder, so they wait longer for it.
+        usage = context.store.get_usage()
+        self._is_full = usage.used_bytes > _MAX_BYPASS_UTILIZATION * usage.budget_bytes
+        self._timeout = _SHARE_TIMEOUT_SECONDS if self._is_full else _DERIVE_TIMEOUT_SECONDS
 
     def write_extents(
         self, base: Extent, extent_index: int, rewritten: RewrittenBlocks, get_block: GetBlock
@@ -99,7 +108,7 @@ class ReplacementWriter:
         ):
             derivation = self._replace_filter(derivation, len(self._schema))
             [derived] = self._derive_on_holders(
-                [derivation], _DERIVE_TIMEOUT_SECONDS, False, verifies=blocks is not None
+                [derivation], self._timeout, False, verifies=blocks is not None
             )
         if derived is not None:
             return derived
@@ -111,7 +120,7 @@ class ReplacementWriter:
         self, base: Extent, derivation: Derivation, rewritten: RewrittenBlocks
     ) -> Replacement | None:
         """Large vectors of all extents would exceed the headroom, so a filter replaces them."""
-        derive = partial(self._derive_on_holders, timeout=_DERIVE_TIMEOUT_SECONDS, verifies=True)
+        derive = partial(self._derive_on_holders, timeout=self._timeout, verifies=True)
         column_count, condition = len(self._schema), rewritten.condition
         vector = derivation.replacements[column_count]
         if condition and len(vector) > max(PAGE_BYTES, _MAX_VECTOR_SHARE * base.stored_bytes):
@@ -176,7 +185,7 @@ class ReplacementWriter:
             member
             for member in filter(None, map(context.directory.get_member, extent.holders))
             if (member.is_alive if keeps_holders else is_writable(member))
-            and member.address not in context.rpc.suspects
+            and not self._is_bypassed(member.address)
         ]
         holders = tuple(member.node for member in members)
         if len(holders) < replicas:
@@ -191,6 +200,10 @@ class ReplacementWriter:
         if not has_local_copy or len(select_distinct_holders(holders, domains)) < replicas:
             return None
         return derivation._replace(extent=replace(extent, holders=holders))
+
+    def _is_bypassed(self, address: NodeAddress) -> bool:
+        is_suspect = address in self._context.rpc.suspects
+        return is_suspect and (not self._is_full or address in _long_silent_holders)
 
     def _derive_on_holders(
         self,
@@ -247,7 +260,14 @@ class ReplacementWriter:
         if node == context.config.node:
             return _derive_local_extents(context, request, blocks)
         address = context.directory.get_address(node)
-        return context.rpc.call(address, DERIVE_EXTENT, request, timeout=timeout, payload=blocks)[0]
+        try:
+            return context.rpc.call(
+                address, DERIVE_EXTENT, request, timeout=timeout, payload=blocks
+            )[0]
+        except NodeUnreachableError:
+            if timeout >= _SHARE_TIMEOUT_SECONDS:
+                _long_silent_holders.add(address)
+            raise
 
     def upload_rows(
         self,
