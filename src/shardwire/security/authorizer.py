@@ -63,11 +63,15 @@ class Authorizer:
         delegation = self._signer.verify_delegation(token)
         key = _get_user_key(token, delegation)
         replicator = self.registry.replicator
-        # Each further read would cost the request a timeout.
-        if not needs_catalog and replicator.is_disconnected and await replicator.catch_up_replica():
-            user = self.registry.get_last_known(*key)
-            if _has_token(user, token, delegation):
-                return user
+        # Each further read would cost a timeout. An earlier fetch may precede a revocation.
+        if (
+            not needs_catalog
+            and replicator.is_disconnected
+            and _has_token(self.registry.get_last_known(*key), token, delegation)
+            and await replicator.catch_up_replica(needs_new_fetch=True)
+            and _has_token(user := self.registry.get_last_known(*key), token, delegation)
+        ):
+            return user
         if not use_cache:
             self._lookups.pop(key, None)
         try:

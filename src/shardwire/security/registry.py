@@ -99,10 +99,9 @@ class PrincipalRegistry:
             ):
                 revision = new_revision
                 break
-        await asyncio.gather(
-            self.replicator.push_record(PrincipalRecord(revision, principal)),
-            asyncio.sleep(PRINCIPAL_CACHE_SECONDS + _CACHE_EXPIRY_MARGIN),
-        )
+        # Until the push, a node without the catalog can cache the old record from a replica.
+        await self.replicator.push_record(PrincipalRecord(revision, principal))
+        await asyncio.sleep(PRINCIPAL_CACHE_SECONDS + _CACHE_EXPIRY_MARGIN)
 
     def _resolve_principal(
         self, kind: PrincipalKind, name: str, stored: Principal | None

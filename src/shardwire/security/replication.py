@@ -50,7 +50,7 @@ class PrincipalReplicator:
         self._rpc = rpc
         # The highest revision that polling has read. None until this process's first poll.
         self._polled_revision: int | None = None
-        self._poll_time = self._fetch_time = -math.inf
+        self._poll_time = self._fetch_start_time = self._fetch_time = -math.inf
         self._fetch_lock = asyncio.Lock()
         # Whether enough nodes answered the latest fetch.
         self._has_quorum = False
@@ -99,17 +99,21 @@ class PrincipalReplicator:
         pushes = collect_answers(monitor, {each.node: push_to_member(each) for each in members})
         await asyncio.gather(self.store_records([record]), pushes)
 
-    async def catch_up_replica(self) -> bool:
+    async def catch_up_replica(self, needs_new_fetch: bool = False) -> bool:
         """Return whether the replica can substitute for the unavailable catalog.
 
         A node misses the revocations made while it is down, paused or partitioned, so it first
         merges the records of other nodes. Recovery needs a token however few of them answer.
+        With `needs_new_fetch`, it shares only a fetch that starts after this call.
         """
         may_recover = self._catalog.needs_recovery
         if not may_recover and self._polled_revision is None:
             return False
+        min_start_time = time.monotonic() if needs_new_fetch else -math.inf
         async with self._fetch_lock:
-            if time.monotonic() - self._fetch_time >= _FETCH_TIMEOUT_SECONDS:
+            is_old = time.monotonic() - self._fetch_time >= _FETCH_TIMEOUT_SECONDS
+            if is_old or self._fetch_start_time < min_start_time:
+                self._fetch_start_time = time.monotonic()
                 sample = sample_members(self._list_other_members(), _FETCH_NODE_COUNT)
                 results = await asyncio.gather(*map(self._fetch_records, sample))
                 nodes = {member.node for member in compress(sample, results)}
