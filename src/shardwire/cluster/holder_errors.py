@@ -15,7 +15,10 @@ def choose_error_type(errors: Iterable[Exception]) -> type[DataUnavailableError]
 
 
 def describe_errors(errors: Mapping[int, Exception]) -> str:
-    causes = (f"node {node}: {error}" for node, error in errors.items())
+    causes = (
+        str(error) if f"node {node} " in str(error) else f"node {node}: {error}"
+        for node, error in errors.items()
+    )
     return "; ".join(causes) or "none of its holders is available"
 
 
