@@ -14,4 +14,5 @@
 - **Reads:** A 0.5.0 client's read failed with "malformed ReadPlan". That one endpoint now refuses version 2, and
   the client raises `VersionMismatchError`. For large writes and results, that client wraps the data port's
   refusal in `DataUnavailableError`, with the versions in its message.
-- **Tests:** `test_read_plan_is_refused_for_version_2`, `test_control_port_serves_version_2` and `test_clients_call_a_version_that_release_0_5_refuses`.
+- **Since:** [Nodes serve only their own version](OS8-changed-messages-kept-their-version.md).
+- **Test:** `test_control_port_refuses_earlier_releases`.

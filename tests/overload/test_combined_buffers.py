@@ -33,7 +33,7 @@ def test_bodies_messages_and_payloads_fit_together():
         ]
         for client in 12 * clients:
             request = (
-                "POST /v2/arrays.describe HTTP/1.1\r\nHost: node\r\n"
+                "POST /v4/arrays.describe HTTP/1.1\r\nHost: node\r\n"
                 f"Authorization: Bearer {client.profile.credentials.token}\r\n"
                 f"Content-Length: {limits.MAX_REQUEST_BYTES}\r\n\r\n"
             ).encode() + bytes(limits.MAX_REQUEST_BYTES - 1)

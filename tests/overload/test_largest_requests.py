@@ -177,7 +177,7 @@ def test_unfinished_request_bodies_of_the_largest_size(user_count):
         tokens += [client.create_user(f"user{index}") for index in range(1, user_count)]
         for token in tokens * (140 // user_count):
             request = (
-                "POST /v2/arrays.describe HTTP/1.1\r\nHost: node\r\n"
+                "POST /v4/arrays.describe HTTP/1.1\r\nHost: node\r\n"
                 f"Authorization: Bearer {token}\r\n"
                 f"Content-Length: {limits.MAX_REQUEST_BYTES}\r\n\r\n"
             ).encode() + bytes(limits.MAX_REQUEST_BYTES - 1)

@@ -70,7 +70,7 @@ def test_pins_with_the_longest_key_column_names_do_not_exhaust_the_catalog():
         }
         for _ in range(2000):
             body = pin | {"read_id": uuid.uuid4().hex}
-            assert call_control_port(node, reader, "/v2/arrays.pin_read", body)[0] == 200
+            assert call_control_port(node, reader, "/v4/arrays.pin_read", body)[0] == 200
             assert monitor.peak_etcd_bytes < 10**9
 
 
@@ -145,7 +145,7 @@ def test_pins_of_a_reader_do_not_exhaust_the_catalog(name_length):
         with suppress(OSError, http.client.HTTPException):
             for _ in range(60):
                 body = pin | {"read_id": uuid.uuid4().hex}
-                call_control_port(node, reader, "/v2/arrays.pin_read", body)
+                call_control_port(node, reader, "/v4/arrays.pin_read", body)
         assert monitor.peak_etcd_bytes < 10**9
 
 
@@ -183,7 +183,7 @@ def test_pin_above_the_handle_limit_is_refused_without_effect(handle_count):
         connection.sock = open_tls_stream(reader, node.config.host, node.config.control_port)
         connection.request(
             "POST",
-            "/v2/arrays.renew_lease",
+            "/v4/arrays.renew_lease",
             json.dumps({"lease_id": uuid.uuid4().hex, "intents": [], "pins": pins}),
             {"Authorization": f"Bearer {reader.profile.credentials.token}"},
         )

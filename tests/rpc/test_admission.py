@@ -122,37 +122,23 @@ def test_frame_is_refused_by_its_prefix(
 def test_control_request_is_refused_by_its_declared_size(servers):
     address, size = servers.address, limits.MAX_REQUEST_BYTES + 1
     with open_tls_socket(address, address.control_port, servers.credentials) as stream:
-        stream.sendall(b"POST /v2/echo HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n" % size)
+        stream.sendall(b"POST /v4/echo HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n" % size)
         assert stream.recv(4096).startswith(b"HTTP/1.1 400")
 
 
 def test_control_version_mismatch_names_both_versions(servers, close_after_test):
     connection = close_after_test(ControlConnection(servers.address, servers.credentials, TIMEOUT))
     _, body = connection.post("/v1/echo", b"{}", {}, lambda is_queued: TIMEOUT)
-    assert b"received protocol version 1, but only 3 is supported" in body
+    assert b"received protocol version 1, but only 4 is supported" in body
 
 
-def test_control_port_serves_version_2(servers, close_after_test):
+@pytest.mark.parametrize("version", [2, 3])
+def test_control_port_refuses_earlier_releases(servers, close_after_test, version):
+    """PV1, OS8: either side would ignore the other's new fields, or report them as malformed."""
     connection = close_after_test(ControlConnection(servers.address, servers.credentials, TIMEOUT))
-    current, previous, unknown = (
-        connection.post(path, b'{"text": "hello"}', {}, lambda is_queued: TIMEOUT)
-        for path in ("/v3/echo", "/v2/echo", "/v2/missing")
-    )
-    assert current[0] == 200
-    assert previous == current
-    assert b"unknown path '/v2/missing'" in unknown[1]
-
-
-def test_read_plan_is_refused_for_version_2(servers, close_after_test):
-    """PV1: release 0.5.0 would report the plan as malformed."""
-    connection = close_after_test(ControlConnection(servers.address, servers.credentials, TIMEOUT))
-    _, body = connection.post("/v2/arrays.open_read", b"{}", {}, lambda is_queued: TIMEOUT)
+    _, body = connection.post(f"/v{version}/echo", b"{}", {}, lambda is_queued: TIMEOUT)
     assert b'"VersionMismatchError"' in body
-
-
-def test_clients_call_a_version_that_release_0_5_refuses():
-    """That release would ignore if_version and version, and so drop or return other rows."""
-    assert not get_endpoint_path("arrays.drop").startswith("/v2/")
+    assert not get_endpoint_path("arrays.drop").startswith(f"/v{version}/")
 
 
 def test_caller_exhausts_only_its_own_budget():

@@ -96,7 +96,7 @@ def test_slow_request_receives_heartbeats(servers, close_after_test):
 
     servers.control.register(CUSTOM, wait_for_heartbeats)
     connection = close_after_test(ControlConnection(servers.address, servers.credentials, TIMEOUT))
-    result = connection.post("/v2/custom", b"{}", {HEARTBEAT_HEADER: "1"}, get_timeout)
+    result = connection.post("/v4/custom", b"{}", {HEARTBEAT_HEADER: "1"}, get_timeout)
     assert result == (200, b'{"text":""}')
 
 

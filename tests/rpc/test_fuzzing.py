@@ -13,7 +13,7 @@ from tests.rpc.servers import ECHO, TIMEOUT, Text, open_tls_socket
 from tests.template_process import call_in_new_process
 
 VALID_FRAME = frames.encode_frame(ECHO.name, Text("text"))
-VALID_HTTP_REQUEST = b"POST /v2/echo HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n{}"
+VALID_HTTP_REQUEST = b"POST /v4/echo HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n{}"
 # MessagePack headers of a huge array, map and string, and deep nesting.
 SPECIAL_BYTES = [
     b"\xdd\x7f\xff\xff\xff",

@@ -28,9 +28,9 @@ def test_every_committed_update_is_audited(has_short_timeout):
         mutation = {"mutation": {"where": None, "assignments": [["x", "x + 1"]]}}
         for index in range(120):
             timeout = 0.002 * 1.03**index if has_short_timeout else 10
-            intent = call_control_port(node, writer, "/v2/arrays.open_intent", {"array": "small"})
+            intent = call_control_port(node, writer, "/v4/arrays.open_intent", {"array": "small"})
             headers = {"Shardwire-Timeout": str(timeout)}
-            call_control_port(node, writer, "/v2/query.update", intent[1] | mutation, headers)
+            call_control_port(node, writer, "/v4/query.update", intent[1] | mutation, headers)
             time.sleep(0.03)
         time.sleep(1)
         commit_count = admin.query("SELECT min(x) FROM small")[0][0].as_py()
@@ -47,7 +47,7 @@ def test_missing_grant_is_audited(operation):
         guest = create_user_client(platform, "guest")
         if operation == "cancel":
             body = {"transfer_id": "nightly"}
-            assert call_control_port(node, guest, "/v2/cancel_transfer", body)[0] == 403
+            assert call_control_port(node, guest, "/v4/cancel_transfer", body)[0] == 403
         else:
             with pytest.raises(shardwire.PermissionDeniedError):
                 guest.drop("copy")
@@ -62,7 +62,7 @@ def test_query_result_is_refused_after_revocation(change):
         admin.write("secret", {"x": np.arange(100_000)})
         reader = create_user_client(platform, "reader", ("read", "secret"))
         query = {"sql": "SELECT * FROM secret"}
-        _, reference = call_control_port(node, reader, "/v2/query.select", query)
+        _, reference = call_control_port(node, reader, "/v4/query.select", query)
         stream = open_data_stream(node, reader)
         if change == "revoke_grant":
             admin.revoke_access("read", "secret", user="reader")

@@ -217,7 +217,7 @@ class ControlServer:
         self, request: web.BaseRequest, connection: HttpConnection
     ) -> web.Response:
         start_time, error_name = time.monotonic(), None
-        route = self.routes.get(protocol.upgrade_path(request.path))
+        route = self.routes.get(request.path)
         try:
             call = ControlCall(
                 start_time - _get_seconds(request, protocol.AGE_HEADER, "0"),
@@ -305,7 +305,7 @@ class ControlServer:
         ):
             self.queue.shed_stale_commands(caller.name, process_id)
         if route is None:
-            version = protocol.upgrade_path(request.path).removeprefix("/v").partition("/")[0]
+            version = request.path.removeprefix("/v").partition("/")[0]
             if version.isdecimal():
                 protocol.check_version(version)
             suggestion = suggest_name(request.path, self.routes)

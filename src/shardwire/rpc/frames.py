@@ -21,7 +21,7 @@ FAILURE = "error"
 HEARTBEAT = "wait"
 
 KEY_BYTES = 32
-FRAME_VERSION = 5
+FRAME_VERSION = 6
 
 _MAGIC = b"SHWR"
 _PREFIX = struct.Struct("<4sHBBIQ")

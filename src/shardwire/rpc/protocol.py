@@ -27,11 +27,7 @@ logger = logging.getLogger(__name__)
 Message = TypeVar("Message")
 
 # Receivers ignore unknown fields, so a new field that changes a result needs a new version.
-PROTOCOL_VERSION = 3
-# Version 3 only added fields, such as if_version, so a request of version 2 keeps its meaning.
-_COMPATIBLE_PATH_PREFIX = "/v2/"
-# Its response lost a field.
-_INCOMPATIBLE_PATH = "/v2/arrays.open_read"
+PROTOCOL_VERSION = 4
 
 # A client that sends this header gets an interim response at each interval while its request
 # runs, which distinguishes a slow request from a paused or partitioned node.
@@ -134,13 +130,6 @@ def describe_caller(caller: Caller) -> str:
 
 def get_endpoint_path(endpoint_name: str) -> str:
     return f"/v{PROTOCOL_VERSION}/{endpoint_name}"
-
-
-def upgrade_path(path: str) -> str:
-    """Return the current version's path for that of a compatible version, or else `path`."""
-    if path.startswith(_COMPATIBLE_PATH_PREFIX) and path != _INCOMPATIBLE_PATH:
-        return get_endpoint_path(path.removeprefix(_COMPATIBLE_PATH_PREFIX))
-    return path
 
 
 def build_unreachable_error(
