@@ -104,9 +104,9 @@ def test_payload_above_the_buffer_budget_is_refused(servers, data_client, monkey
 @pytest.mark.parametrize(
     ("version", "message_size", "payload_size", "error", "message"),
     [
-        (1, 0, 0, VersionMismatchError, "version 1, but only 5"),
-        (5, limits.MAX_MESSAGE_BYTES + 1, 0, InvalidRequestError, "message size"),
-        (5, 0, limits.MAX_PAYLOAD_BYTES + 1, InvalidRequestError, "payload size"),
+        (1, 0, 0, VersionMismatchError, "version 1, but only 6"),
+        (6, limits.MAX_MESSAGE_BYTES + 1, 0, InvalidRequestError, "message size"),
+        (6, 0, limits.MAX_PAYLOAD_BYTES + 1, InvalidRequestError, "payload size"),
     ],
 )
 def test_frame_is_refused_by_its_prefix(

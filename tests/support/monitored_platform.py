@@ -137,7 +137,7 @@ def encode_frame(name, message, *, message_size=None, payload_size=0):
     """Return a frame without its payload. message_size overrides the declared size."""
     content, key = msgspec.msgpack.encode(message), os.urandom(32 if payload_size else 0)
     sizes = len(name), message_size or len(content), payload_size
-    return FRAME_PREFIX.pack(b"SHWR", 5, bool(key), *sizes) + name.encode() + key + content
+    return FRAME_PREFIX.pack(b"SHWR", 6, bool(key), *sizes) + name.encode() + key + content
 
 
 def call_data_port(stream, name, message):
