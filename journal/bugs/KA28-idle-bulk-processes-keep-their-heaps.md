@@ -6,6 +6,10 @@
 - **Cause.** A process freed its heap only 30 s after the node's last call.
 - **Fix.** The processes share 384 MiB and 2% of the budget. One that is above its share frees its
   heap when a channel has had no call for 0.1 s. The same queries now peak at 1,732 MiB.
+- **A second fix.** A query on 32 processes still measured 2.05 GB once in CI. Its tasks reserved under
+  16 MiB each, below which no heap was trimmed, so every thread kept that much after its reservation
+  had passed on. A process above its share now trims after each call that had a reservation. That
+  query peaks at 1,079 to 1,165 MiB instead of 1,435 to 1,502, and took 1.7 to 3.0 s against 1.6 to 2.4.
 - **Rejected.** Trimming after every call: faulting the heap in again costs a sort a fifth more.
 - **Still open.** Processes that are working take about 80 MB each. With 16 cores and that budget,
   four concurrent queries that are refused for their size reached 2,445 MiB, above the 2,048 MiB of

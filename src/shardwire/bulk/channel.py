@@ -91,6 +91,8 @@ class Channel:
         # Each with the mode in which the other end left it.
         self._received_sockets: list[tuple[socket.socket, bool]] = []
         self._is_serving = False
+        # Whether the latest call that this end has served reserved working memory.
+        self.had_reservation = False
 
     def call_function(self, function: Callable[..., Any] | int, *arguments: Any) -> Any:
         """Run `function` at the other end, and serve its callbacks until it returns."""
@@ -143,8 +145,12 @@ class Channel:
     @contextmanager
     def _act_for_caller(self) -> Iterator[None]:
         require_active = partial(self.call_function, require_active_caller)
-        with watch_cancellation(require_active), RemoteReservation(self.call_function):
-            yield
+        reservation = RemoteReservation(self.call_function)
+        try:
+            with watch_cancellation(require_active), reservation:
+                yield
+        finally:
+            self.had_reservation = reservation.is_counted
 
     def _send_message(self, message: _Call | _Reply) -> None:
         output = io.BytesIO()

@@ -19,7 +19,7 @@ _MAX_PAGE_TABLE_KIB = 64 << 10
 # A pull that follows sooner reuses the heap. Faulting it in again costs a sort a fifth more.
 _TRIM_MILLISECONDS = 30_000
 # A channel that has no call for this long frees the heap, if that exceeds max_retained_bytes.
-_EXCESS_TRIM_MILLISECONDS = 100
+_IDLE_MILLISECONDS = 100
 
 
 class ProcessSettings(NamedTuple):
@@ -69,8 +69,9 @@ def _serve_calls(channel: Channel, settings: ProcessSettings, max_kib: int) -> N
         while True:
             # The thread wakes on a core that only its process uses.
             with bind_to_core(settings.process_index, settings.max_process_count):
-                is_idle = not poller.poll(_EXCESS_TRIM_MILLISECONDS)
-                if is_idle and _read_status_kib(b"RssAnon:") > max_kib:
+                # The next call may get this reservation, so its memory must really be free.
+                may_trim = channel.had_reservation or not poller.poll(_IDLE_MILLISECONDS)
+                if may_trim and _read_status_kib(b"RssAnon:") > max_kib:
                     release_free_memory()
                 channel.stream.recv(1, socket.MSG_PEEK)
             record_worker_message()

@@ -79,6 +79,10 @@ class RemoteReservation(_ThreadReservation):
     def __init__(self, call_function: Callable[..., object]) -> None:
         self._call_function = call_function
 
+    @property
+    def is_counted(self) -> bool:
+        return self._byte_count > 0
+
     def reserve_bytes(self, byte_count: int) -> None:
         if byte_count > max(self._byte_count, _UNCOUNTED_BYTES):
             self._call_function(reserve_working_memory, byte_count)
