@@ -31,4 +31,4 @@ the headroom, because they fit, and a wide column is costly to test again.
 Keys of several columns, keys or such conditions on floats or with tens of thousands of distinct values in an extent,
 and an extent's seventeenth delete before compaction still need vectors. So they can be refused for rows below 4 to 8
 stored bytes. A page for each extent exceeds the headroom for rows below 2 to 4
-bits. Dropping a column beside a filter needs free memory for the vector until compaction has run.
+bits. Until compaction has run, adding or dropping a column needs room for the vectors, in the headroom or outside it.

@@ -47,6 +47,19 @@ def test_full_cluster_deletes_scattered_rows(data_type):
         assert np.array_equal(read_values(client), values[values >= 0])
 
 
+def test_full_cluster_drops_a_column_that_a_deletion_filter_reads():
+    values = np.random.default_rng(0).integers(-(2**31), 2**31, (2, 4_000_000), np.int32)
+    preload = ["tests.maintenance.suspended_compaction"]
+    with shardwire.LocalPlatform({"lab": 1}, node_memory_bytes=32 * MIB, preload=preload) as lab:
+        client = lab.connect("lab")
+        client.write("samples", {"value": values[0], "other": values[1]})
+        client.delete("samples", where="other < 0")
+
+        client.drop_columns("samples", ["other"])
+
+        assert np.array_equal(read_values(client), values[0][values[1] >= 0])
+
+
 def test_full_cluster_deletes_narrow_rows_by_key():
     keys = np.random.default_rng(1).permutation(1 << 16)[: 1 << 15].astype(np.int16)
     with start_full_cluster(32 * MIB, 0.955, np.int16) as (client, values):

@@ -160,8 +160,10 @@ class ReplacementWriter:
 
         assigned = list(map(prepare_derivation, derivations))
         usable = list(filter(None, assigned))
+        # A vector that replaces a filter may use the headroom, as its delete could have.
+        has_vectors = any(len(self._schema) in each.replacements for each in usable)
         results = iter(
-            self._derive_on_holders(usable, _SHARE_TIMEOUT_SECONDS, False, verifies=False)
+            self._derive_on_holders(usable, _SHARE_TIMEOUT_SECONDS, has_vectors, verifies=False)
         )
         shared = (next(results) if each else None for each in assigned)
         return [each and (list(map(self._mark_gaps, each[0])), each[1]) for each in shared]
