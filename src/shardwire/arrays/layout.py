@@ -30,10 +30,14 @@ _SMALL_ARRAY_MEMORY_SHARE = 1 / 12
 # A full node's headroom must have room for the rewrite of one extent.
 _MAX_EXTENT_MEMORY_SHARE = 1 / 50
 _MIN_LIMITED_EXTENT_BYTES = 256 << 10
+_MIN_LIMITED_STORED_RATIO = 0.95
 
 
-def limit_extent_bytes(extent_bytes: float, memory_bytes: int) -> float:
-    """`memory_bytes` is the budget of one node."""
+def limit_extent_bytes(extent_bytes: float, memory_bytes: int, stored_ratio: float = 1.0) -> float:
+    """`memory_bytes` is the budget of one node, and `stored_ratio` the share that rows store."""
+    # Smaller extents of compressed rows would repeat their dictionaries, and take more memory.
+    if stored_ratio < _MIN_LIMITED_STORED_RATIO:
+        return extent_bytes
     max_bytes = max(_MAX_EXTENT_MEMORY_SHARE * memory_bytes, _MIN_LIMITED_EXTENT_BYTES)
     return min(extent_bytes, max_bytes)
 

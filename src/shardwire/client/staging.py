@@ -137,18 +137,27 @@ class Stager:
         extents = [moved[staged.extent.id] for staged in temporary]
         return self._save_shards(owners, [extents[part] for part in parts])
 
-    def _choose_extent_bytes(self, shard_bytes: float, min_bytes: int) -> float:
-        extent_bytes = layout.choose_extent_bytes(shard_bytes, len(self._schema), min_bytes)
-        return layout.limit_extent_bytes(extent_bytes, self._plan.memory_bytes)
+    def _limit_extent_bytes(self, batches: list[pa.RecordBatch], shard_bytes: float) -> float:
+        """On small nodes, the encoding of one extent shows whether smaller ones would cost more."""
+        size = layout.choose_extent_bytes(shard_bytes, len(self._schema), layout.MIN_EXTENT_BYTES)
+        if layout.limit_extent_bytes(size, self._plan.memory_bytes) >= min(size, shard_bytes):
+            return size
+        cursor = BatchCursor(batches)
+        blocks = self._encode_rows(cursor.take_rows(size, layout.MAX_EXTENT_ROWS))
+        stored_ratio = sum(map(len, blocks)) / cursor.taken_bytes
+        return layout.limit_extent_bytes(size, self._plan.memory_bytes, stored_ratio)
 
     def _cut_extents(
         self, shard_index: int, owner: int, batches: Iterable[pa.RecordBatch]
     ) -> Iterator[_ExtentTask]:
-        known_bytes = measure_batches(batches) if isinstance(batches, list) else 0
+        known_bytes, known_extent_bytes = 0.0, 0.0
+        if isinstance(batches, list) and (known_bytes := measure_batches(batches)):
+            known_extent_bytes = self._limit_extent_bytes(batches, known_bytes)
         cursor = BatchCursor(batches)
         for extent_index in count(self._first_extent_index):
-            shard_bytes = known_bytes or _STREAM_SIZE_FACTOR * cursor.taken_bytes
-            extent_bytes = self._choose_extent_bytes(shard_bytes, layout.MIN_EXTENT_BYTES)
+            extent_bytes = known_extent_bytes or layout.choose_extent_bytes(
+                _STREAM_SIZE_FACTOR * cursor.taken_bytes, len(self._schema), layout.MIN_EXTENT_BYTES
+            )
             if not (rows := cursor.take_rows(extent_bytes, layout.MAX_EXTENT_ROWS)):
                 return
             extent_count = int(known_bytes // extent_bytes) or None
@@ -161,7 +170,9 @@ class Stager:
         for index in count():
             # A shard can be one extent smaller than the mean.
             shard_bytes = 0.9 * max(min_bytes, cursor.taken_bytes) / len(nodes)
-            extent_bytes = self._choose_extent_bytes(shard_bytes, _MIN_STREAM_EXTENT_BYTES)
+            extent_bytes = layout.choose_extent_bytes(
+                shard_bytes, len(self._schema), _MIN_STREAM_EXTENT_BYTES
+            )
             if not (rows := cursor.take_rows(extent_bytes, layout.MAX_EXTENT_ROWS)):
                 return
             extent_index, node_index = divmod(index, len(nodes))

@@ -56,7 +56,6 @@ def stage_result(
     owners = request.owners[: None if request.partition_by else max(1, owner_count)]
     shard_bytes = table.nbytes / len(owners)
     extent_bytes = layout.choose_extent_bytes(shard_bytes, len(schema), layout.MIN_EXTENT_BYTES)
-    extent_bytes = layout.limit_extent_bytes(extent_bytes, context.config.memory_bytes)
     bucket_count = max(math.ceil(table.nbytes / extent_bytes), len(owners))
     partitions, fragments = _split_table(table, schema, order, bucket_count)
     sizes = [int(each.entries[..., SIZE].sum()) for each in fragments]

@@ -51,7 +51,10 @@ def choose_target_bytes(version: Version, node_count: int, memory_bytes: int) ->
     column_count = len(deserialize_schema(version.schema))
     extent_bytes = layout.choose_extent_bytes(shard_bytes, column_count, layout.MIN_EXTENT_BYTES)
     # A merge can exceed the target by one small extent.
-    return int(layout.limit_extent_bytes(extent_bytes, int(memory_bytes / (1 + _SMALL_SHARE))))
+    memory_bytes = int(memory_bytes / (1 + _SMALL_SHARE))
+    logical_bytes = sum(shard.logical_bytes for shard in version.shards)
+    stored_ratio = sum(shard.stored_bytes for shard in version.shards) / max(1, logical_bytes)
+    return int(layout.limit_extent_bytes(extent_bytes, memory_bytes, stored_ratio))
 
 
 def needs_compaction(shard: Shard, target_bytes: int, max_extent_ratio: float) -> bool:
