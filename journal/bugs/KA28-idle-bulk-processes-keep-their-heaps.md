@@ -12,6 +12,6 @@
   query peaks at 1,079 to 1,165 MiB instead of 1,435 to 1,502, and took 1.7 to 3.0 s against 1.6 to 2.4.
 - **Rejected.** Trimming after every call: faulting the heap in again costs a sort a fifth more.
 - **Still open.** Processes that are working take about 80 MB each. With 16 cores and that budget,
-  four concurrent queries that are refused for their size reached 2,445 MiB, above the 2,048 MiB of
+  four concurrent queries that are refused for their size reached up to 2,528 MiB, above the 2,048 MiB of
   `docs/deployment.md`. With four cores they reached 1,841 MiB.
 - **Test.** `tests/bulk/test_retained_memory.py`.
