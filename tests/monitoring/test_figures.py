@@ -18,10 +18,6 @@ BURST_SECONDS = 0.5
 pytestmark = pytest.mark.clusters(mother=SOURCE_NODE_COUNT, lab=2)
 
 
-def expect_failure(reason, *, strict=False):
-    return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
-
-
 @pytest.fixture(autouse=True)
 def reset_clusters(mother, lab):
     yield
@@ -75,7 +71,6 @@ def test_progress_of_sorted_pull_predicts_the_remaining_time(sorted_pull_statuse
     assert estimated_seconds <= 2 * remaining_seconds + 1
 
 
-@expect_failure("SP2: the limiter keeps the credit of the idle time")
 @with_control
 def test_cap_holds_after_a_cancelled_pull(mother, lab, array_name, has_trigger):
     """The control waits until the limiter has forgotten the cancelled pull's demand."""

@@ -1,19 +1,10 @@
 """The status of pulls that wait for the source's bandwidth cap."""
 
-import time
-
-import pytest
-
 import shardwire
 from tests.polling import wait_until
 from tests.transfer.support import build_noise
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="JO25: wire_bytes stands still while a payload waits for the cap",
-)
 def test_wire_bytes_advances_under_a_low_cap():
     with shardwire.LocalPlatform({"mother": 1, "lab": 1}) as platform:
         mother, lab = platform.connect("mother"), platform.connect("lab")
@@ -26,5 +17,10 @@ def test_wire_bytes_advances_under_a_low_cap():
 
         wait_until(lambda: any(list_wire_bytes()))
         before = list_wire_bytes()
-        time.sleep(3)
-        assert all(old < new for old, new in zip(before, list_wire_bytes(), strict=True))
+
+        def list_added_bytes():
+            return [new - old for old, new in zip(before, list_wire_bytes(), strict=True)]
+
+        # The bytes that the cap permits in 3 s stand for that time, which busy cores would stretch.
+        wait_until(lambda: sum(list_added_bytes()) >= 3 * 1e6 / 8)
+        assert all(list_added_bytes())

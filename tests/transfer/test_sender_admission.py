@@ -1,8 +1,8 @@
 import math
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
-from itertools import accumulate
+from contextlib import ExitStack, suppress
+from itertools import accumulate, product
 from types import SimpleNamespace
 
 import pytest
@@ -109,6 +109,27 @@ def test_idle_time_and_other_destinations_do_not_change_the_credit():
         with pytest.raises(ThrottledError):
             limiter.schedule_payload("a", 1, now)
     assert limiter.schedule_payload("b", 0.1, now=100) == 100
+
+
+def list_senders(limiter, requesters, start_time, stop_time, payload_seconds=1):
+    """The requesters ask in the same order every 0.1 s. Return those that were admitted."""
+    senders = []
+    for step, requester in product(range(10 * start_time, 10 * stop_time), requesters):
+        with suppress(ThrottledError):
+            limiter.schedule_payload("a", payload_seconds, step / 10, requester)
+            senders.append(requester)
+    return senders
+
+
+def test_requesters_of_a_capped_destination_take_turns():
+    assert list_senders(BandwidthLimiter(), "xyz", 0, 9) == list("xyz" * 3)
+
+
+def test_credit_of_an_ended_requester_neither_adds_nor_costs_bandwidth():
+    limiter = BandwidthLimiter()
+    assert list_senders(limiter, "x", 0, 5, payload_seconds=20) == []
+
+    assert list_senders(limiter, "y", 7, 10) == list("yyy")
 
 
 def test_an_idle_connection_has_no_queue():

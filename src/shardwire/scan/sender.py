@@ -133,7 +133,8 @@ class Sender:
         count, now = max(1, bisect_right(totals, max_bytes) - 1), time.monotonic()
         if ticket.bytes_per_second and totals[-1]:
             try:
-                send_time = self._limiter.schedule_payload(ticket.holder, totals[count] / rate, now)
+                seconds, requester = totals[count] / rate, (ticket.id, rate)
+                send_time = self._limiter.schedule_payload(ticket.holder, seconds, now, requester)
             except ThrottledError as error:
                 send_time, count = now + error.retry_seconds, 0
             await asyncio.sleep(send_time - now)
@@ -148,15 +149,18 @@ class Sender:
     def _charge_cap(self, slot: Slot, request: ChunkRequest, rate: float, call: DataCall) -> float:
         """Return when the reply may start. The call's end corrects the estimate of its size."""
         expected_bytes = _estimate_stored_bytes(request.list_chunk_requests()[0])
-        destination = slot.destination
+        # Credit is a duration, so it must not outlast a change of the rate.
+        destination, requester = slot.destination, (slot.ticket_id, rate)
         slot.byte_count = expected_bytes
         send_time = self._limiter.schedule_payload(
-            destination, expected_bytes / rate, time.monotonic()
+            destination, expected_bytes / rate, time.monotonic(), requester
         )
 
         def correct_charge() -> None:
             sent_bytes = slot.byte_count if call.send_records else 0
-            self._limiter.correct_charge(destination, (sent_bytes - expected_bytes) / rate)
+            self._limiter.correct_charge(
+                destination, (sent_bytes - expected_bytes) / rate, requester
+            )
 
         call.resources.callback(correct_charge)
         return send_time

@@ -50,6 +50,8 @@ from shardwire.transfer.reuse.messages import AdoptRequest
 
 # Receiving this much takes longer than starting a process.
 _BYTES_PER_PROCESS = 16 << 20
+# A capped sender sends nothing until it has credit for a whole chunk.
+_CAPPED_CHUNK_SECONDS = 0.5
 
 
 @dataclass(eq=False, kw_only=True)
@@ -111,6 +113,7 @@ class PullJob(StreamJob[_Stream]):
         self._scheduler: ChunkScheduler | None = None
         self._progress = {stripe.start: _StripeProgress() for stripe in stripes}
         self._received_row_count = self._received_bytes = 0
+        self._sender_cap = math.inf
         self._stream_scheduler.add_job(self)
 
     def stop(self) -> None:
@@ -162,9 +165,11 @@ class PullJob(StreamJob[_Stream]):
         own_count = self._stream_scheduler.count_own_streams(self, scheduler.holder_count)
         if not scheduler.pending_bytes and self.stream_count < own_count:
             self._steal_chunks()
-        if (first := scheduler.start_fetch(now, plan.chunk_bytes, stream_count, own_count)) is None:
+        chunk_bytes = int(min(plan.chunk_bytes, self._sender_cap * _CAPPED_CHUNK_SECONDS))
+        scheduler.merged_bytes = plan.chunk_bytes
+        if (first := scheduler.start_fetch(now, chunk_bytes, stream_count, own_count)) is None:
             return None
-        sizes = plan.chunk_bytes, own_count, self._get_request_bytes()
+        sizes = chunk_bytes, own_count, self._get_request_bytes()
         fetches = [first, *scheduler.extend_request(first, *sizes)]
         pieces = [task.piece for fetch in fetches for task in fetch.tasks]
         stream = _Stream(
@@ -523,7 +528,8 @@ class PullJob(StreamJob[_Stream]):
 
     def _record_header(self, stream: _Stream, header: StreamHeader) -> None:
         super()._record_header(stream, header)
-        self.link.record_cap((header.bytes_per_second or math.inf) * len(self.source.sources))
+        self._sender_cap = header.bytes_per_second or math.inf
+        self.link.record_cap(self._sender_cap * len(self.source.sources))
         with self._stream_scheduler.lock:
             now, limit_seconds = time.monotonic(), self._reception.times.limit_seconds
             stream.scheduler.record_load(stream.first, header.load, now)

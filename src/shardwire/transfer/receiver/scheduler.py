@@ -23,6 +23,7 @@ from shardwire.scan.chunks import (
 )
 from shardwire.scan.messages import Piece
 from shardwire.scan.pieces import get_piece_row_count, get_source_row_count
+from shardwire.transfer.receiver.merging import compute_min_stored_bytes
 
 RETRY_SECONDS = 0.2
 _SUSPICION_SECONDS = 10.0
@@ -45,6 +46,8 @@ _MIN_CHUNK_BYTES = COALESCED_BYTES // 3
 _MIN_SOURCE_ROW_COUNT = 1 << 20
 # A split repeats a piece's fixed bytes. A reservation has 1/32 more than the pieces need for that.
 _SPLIT_BYTES_PER_FIXED_BYTE = 32
+# A merge joins at least five chunks, and stores those bytes once.
+_MERGED_BYTES_PER_FIXED_BYTE = 8
 
 
 @dataclass(eq=False)
@@ -177,6 +180,8 @@ class ChunkScheduler:
         self.remaining_row_count = sum(task.stop - task.start for task in tasks)
         self._remaining_bytes = sum(task.piece.stored_bytes for task in tasks)
         self.pending_bytes = 0
+        # The size up to which the caller merges small chunks, if it exceeds that of a fetch.
+        self.merged_bytes = 0
         self._tasks = list(tasks)
         # The mean of recent reports from senders of second copies, and the last one's time.
         self._typical_load, self._typical_load_time = 0.0, now
@@ -386,7 +391,12 @@ class ChunkScheduler:
     def _split_task(self, task: Task, chunk_bytes: int) -> None:
         """Keep about chunk_bytes of a larger piece in `task`, and queue the rest."""
         piece, row_count = task.piece, get_piece_row_count(task.piece)
-        min_bytes = max(1, _SPLIT_BYTES_PER_FIXED_BYTE * piece.fixed_bytes)
+        if piece.stored_bytes <= chunk_bytes:
+            return
+        head = piece.slice_rows(0, row_count * chunk_bytes // piece.stored_bytes)
+        is_merged = chunk_bytes < compute_min_stored_bytes([head], self.merged_bytes or chunk_bytes)
+        factor = _MERGED_BYTES_PER_FIXED_BYTE if is_merged else _SPLIT_BYTES_PER_FIXED_BYTE
+        min_bytes = max(1, factor * piece.fixed_bytes)
         divisor = min(round(piece.stored_bytes / chunk_bytes), piece.stored_bytes // min_bytes)
         if min(divisor, row_count) < 2:
             return
