@@ -88,6 +88,78 @@ def get_percent(text):
     return int(re.search(r"streaming, (\d+)%", text)[1])
 
 
+def follow_transfer(page, transfer, pattern):
+    """Update the page until the transfer's panel matches. Return all its current texts."""
+    # Chromium aborts its requests whenever another test adds a network interface.
+    script = """async (id) => {
+        const overview = await fetchOverview().catch(() => null);
+        if (!overview) return "";
+        renderOverview(overview);
+        return document.querySelector(`[data-key='${id}']`)?.innerText ?? "";
+    }"""
+    texts = []
+
+    def record_text():
+        if "last known" not in (text := page.evaluate(script, transfer.id)):
+            texts.append(text)
+        return re.search(pattern, text, re.DOTALL)
+
+    wait_until(record_text, 90, interval=0.2)
+    return texts
+
+
+def list_rates(texts):
+    rates = re.findall(r"^([\d.]+) ([kM])B/s$", "\n".join(texts), re.MULTILINE)
+    return [float(value) * {"k": 1e3, "M": 1e6}[unit] for value, unit in rates]
+
+
+def check_percents(texts):
+    percents = [get_percent(text) for text in texts if "streaming" in text]
+    assert percents == sorted(percents) and percents[0] < percents[-1] <= 100
+
+
+@pytest.mark.parametrize("platform", ["tests.transfer.shuffle_gates"], indirect=True)
+def test_capped_sorted_pull_is_shown_from_start_to_end(open_page, platform, mother, lab):
+    page = open_page("lab")
+    (gate := platform.directory / "suspend-sorts").touch()
+    transfer = lab.pull("mother", "events", limit=250_000, sort_by=["x"])
+
+    texts = follow_transfer(page, transfer, r"streaming, 9[5-9]%")
+    texts += follow_transfer(page, transfer, "No progress|Sorting")
+    gate.unlink()
+    texts += follow_transfer(page, transfer, "committed, replicated")
+
+    staging = [text for text in texts if "Staging, limited by cap" in text]
+    assert staging and not any(" left" in text for text in staging)
+    assert not any("/s" in text or "cap" in text for text in texts if "Sorting" in text)
+    assert 0 < max(list_rates(texts)) < 2 * CAP_BYTES_PER_SECOND
+    check_percents(texts)
+    assert re.search(r"250,000 rows\n.*\n2\.\d MB received", texts[-1])
+
+
+def test_capped_refresh_is_shown_from_start_to_end(open_page, mother, lab):
+    mother.limit_destination("lab")
+    lab.pull("mother", "events").wait(60, replicated=True)
+    mother.write("events", build_noise(500_000), mode="append")
+    mother.limit_destination("lab", node_mbit=1)
+    page, source_page = open_page("lab"), open_page("mother")
+    transfer = lab.refresh("events")
+
+    texts = follow_transfer(page, transfer, r"streaming.*4,000,000 reused.*[kM]B received")
+    assert "sending" in wait_for_text(source_page, "#pins", transfer.id)
+    assert max(list_rates(texts)) < CAP_BYTES_PER_SECOND
+    mother.limit_destination("lab")
+    texts += follow_transfer(page, transfer, "committed, replicated")
+
+    assert all(
+        get_percent(text) >= 88
+        for text in texts
+        if re.search("streaming.*\n4,000,000 reused", text, re.DOTALL)
+    )
+    assert re.search(r"4,500,000 rows\n4,000,000 reused\n.*\n4\.\d MB received", texts[-1])
+    wait_for_text(source_page, "#pins", "No outgoing transfers")
+
+
 def test_finished_transfers_stay_listed_with_outcome_and_cause(open_page, mother, lab, transfer):
     page = open_page("lab")
     wait_for_text(page, "#transfers", transfer.id)
@@ -148,9 +220,7 @@ def test_paused_coordinator_leaves_the_last_progress(open_page, platform, transf
 
     # The last checkpoint can be a second older than the last refresh.
     assert min(map(get_percent, texts)) >= percent - 3
-    rates = re.findall(r"^([\d.]+) ([kM])B/s$", "\n".join(texts), re.MULTILINE)
-    peak_rate = max(float(value) * {"k": 1e3, "M": 1e6}[unit] for value, unit in rates)
-    assert peak_rate < 3 * CAP_BYTES_PER_SECOND
+    assert max(list_rates(texts)) < 3 * CAP_BYTES_PER_SECOND
 
 
 def test_paused_serving_node_causes_a_notice(open_page, platform):

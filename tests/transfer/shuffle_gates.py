@@ -2,10 +2,12 @@
 
 While `suspend-sorts` exists, odd buckets are not sorted, and while `suspend-copies` exists, no
 stripe is copied. A node that finds `corrupt-NODE` changes a bit in each of its staged batches.
+While `suspend-fetched` exists, fragments arrive but no bucket is sorted.
 Each sorted bucket adds a line to `sorts`. Node 2 receives fragments as a full node does.
 """
 
 import os
+import time
 from itertools import chain
 from pathlib import Path
 
@@ -44,6 +46,8 @@ def list_permitted_sorts(work, tasks, stripe):
 
 
 def sort_and_log(work, tasks, stripe, bucket, fetch):
+    while get_path(work._context, "suspend-fetched").exists():
+        time.sleep(0.01)
     sort_bucket(work, tasks, stripe, bucket, fetch)
     with get_path(work._context, "sorts").open("a") as log:
         log.write(f"{work._context.config.node} {bucket}\n")

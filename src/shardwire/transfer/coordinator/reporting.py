@@ -137,6 +137,10 @@ def _sum_stripes(attempt: Attempt) -> tuple[float, float, int]:
         counts = (status.row_count for n, status in statuses.items() if n not in lost_nodes)
         first, *others = sorted([0, *counts], reverse=True)
         row_count += first * (not stripe.is_staged)
+        if stripe.buckets and (node := attempt.delivery.pullers.get(stripe.start)) is not None:
+            # Fragments count half, because their sort remains.
+            fetched_count = attempt.get_status(node).fetched_row_counts.get(stripe.start, 0)
+            row_count += min(fetched_count, stripe.row_count - first) // 2
         staged_count += first * stripe.is_staged
         duplicate_bytes += sum(sorted([status.wire_bytes for status in statuses.values()])[:-1])
         if not (stripe.reuse or stripe.is_staged):

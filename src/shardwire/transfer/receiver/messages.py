@@ -191,6 +191,8 @@ class ReceiverStatus(Struct, frozen=True, array_like=True):
     lost_rows: tuple[tuple[int, int], ...] = ()
     # That of the Assignment.
     is_plan_early: bool = False
+    # By the start of an output stripe: about how many unsorted rows have arrived as fragments.
+    fetched_row_counts: dict[int, int] = {}
 
     def get_row_count(self, stripe: Stripe) -> int:
         status = self.stripes.get(stripe.start)

@@ -72,10 +72,15 @@ class FragmentFetch:
         self.local_ids: list[str] = []
         self.results: list[Future[Fragments | None]] = []
         self.is_aborted = False
+        # By node, the largest fraction of its reply that has arrived.
+        self.received_shares: dict[int, float] = {}
 
     @property
     def is_done(self) -> bool:
         return all(map(Future.done, self.results))
+
+    def get_received_share(self) -> float:
+        return sum(self.received_shares.values()) / max(1, len(self.results))
 
     def list_fragments(self, bucket: int) -> list[Fragments]:
         """Raise the error of any request."""
@@ -117,6 +122,12 @@ class _NodeFetch:
 @dataclass(eq=False, kw_only=True)
 class _Stream(OpenRequest):
     part: _NodeFetch
+    # The size of the reply before compression, once it is known.
+    byte_count: int = 0
+
+    def record_share(self, share: float) -> None:
+        shares = self.part.fetch.received_shares
+        shares[self.node] = min(max(share, shares.get(self.node, 0.0)), 1.0)
 
     @property
     def expects_chunks(self) -> bool:
@@ -180,9 +191,11 @@ class Exchange(StreamJob[_Stream]):
         for stream in self._streams:
             key = stream.node, stream.part.request.buckets
             self._reception.record_unsealed_bytes(key, stream.unsealed_bytes)
+            stream.record_share(stream.byte_count and stream.unsealed_bytes / stream.byte_count)
 
     def _record_completion(self, stream: _Stream, seconds: float) -> None:
         self._record_response(stream)
+        stream.record_share(stream.part.result.exception() is None)
 
     def _hedge_stream(self, stream: _Stream, now: float) -> None:
         """Only the coordinator can choose another holder, which aborts the fetch."""
@@ -224,6 +237,7 @@ class Exchange(StreamJob[_Stream]):
             if not listing.buckets:
                 return None
             check_deferral(listing, address)
+            stream.byte_count = listing.byte_count
             memory, entries = self._receive_table(stream, call)
         table = BlockTable(memory, entries.reshape(len(listing.buckets), -1, ENTRY_WORDS))
         return Fragments(listing.buckets, listing.first_ranks, table)

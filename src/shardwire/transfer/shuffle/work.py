@@ -5,7 +5,7 @@ assignment and a restart need no code of their own. The ledger's lock guards all
 """
 
 import asyncio
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, Future
 from contextlib import suppress
@@ -131,6 +131,18 @@ class ShuffleWork(AssignedWork):
             if stripe.is_staged and (each := status.stripes.get(stripe.start))
         }
         return replace(status, stripes=status.stripes | staged)
+
+    def _get_status(self) -> ReceiverStatus:
+        row_counts = Counter[int]()
+        with self.ledger.lock:
+            stripes = {stripe.start: stripe for stripe in self._assignment.stripes}
+            with self.reception.stream_scheduler.lock:
+                shares = {task: fetch.get_received_share() for task, fetch in self._running.items()}
+            for task, share in shares.items():
+                stripe = stripes.get(self.ledger.find_stripe(task.start))
+                if share and stripe and self._is_missing(stripe, task.start, task.stop):
+                    row_counts[stripe.start] += int(share * (task.stop - task.start))
+            return replace(super()._get_status(), fetched_row_counts=dict(row_counts))
 
     def _replace_assignment(self, assignment: Assignment) -> None:
         staged_nodes, self.reception.assignment = self._get_tasks().staged_nodes, assignment
