@@ -31,3 +31,5 @@
   truncation. So does a concatenation with an ordinary column of objects.
 - **Test:** `test_parquet_file_of_a_frame_keeps_nested_nanoseconds` and the tests after it,
   and the last two of `tests/engines/test_dask_types.py`.
+- **Structs:** Their dicts are now filled field by field. 400,000 structs with a null integer and a
+  float take 0.14 to 0.15 s of CPU time instead of 0.32 to 0.39. Arrow takes 0.14 to 0.26 s.

@@ -3,6 +3,7 @@
 import warnings
 from collections.abc import Collection
 from datetime import datetime
+from itertools import repeat
 from typing import Any
 
 import numpy as np
@@ -179,9 +180,11 @@ def _convert_nested(array: pa.Array, map_form: str | None) -> NDArray[np.object_
     """Return Arrow's containers: a NumPy array, a dict, or for a map a list of tuples."""
     rows: Any
     if isinstance(array, pa.StructArray):
-        names = array.type.names
-        fields = [_convert_objects(each, map_form) for each in array.flatten()]
-        rows = (dict(zip(names, row, strict=True)) for row in zip(*fields, strict=True))
+        # Filling copies takes half the time of building each dict.
+        rows = list(map(dict.copy, repeat(dict.fromkeys(array.type.names), len(array))))
+        for name, field in zip(array.type.names, array.flatten(), strict=True):
+            for row, value in zip(rows, _convert_objects(field, map_form).tolist(), strict=True):
+                row[name] = value
     else:
         lengths, values = split_lists(array)
         if is_map := isinstance(array, pa.MapArray):
