@@ -7,9 +7,10 @@
 - **Cause.** Until acceptance only the upload's pin retains the keys, and it expires after 20 s
   (`transfer/key_staging.py`). Its renewal uploads nothing, and the coordinator never sends the
   destination's copy.
-- **Fix.** Once the keys have arrived, the client extends the upload's pin by `stall_timeout`, as a transfer's own
-  pin is. If that call fails, it uploads again. It does not release the pin if the pull's outcome is unknown.
-- **Rejected.** A long pin from the start would outlive a client that dies during the upload by over 20 s. If the
-  coordinator sent the destination's copy, it would need the client's rules for retries and earlier versions too.
+- **Fix.** If a count fails and the pull is old enough for that pin to have expired, the coordinator sends the
+  destination's copy, once (`transfer/key_resending.py`). The client keeps its pin if the pull's outcome is unknown.
+- **Failed attempt (PU1).** The client extended the pin by `stall_timeout` once the keys had arrived. A model that
+  tested it killed the client during its second upload, and the source kept the whole version for a day. The source
+  cannot tell that from a cut, so no time to live serves both.
 - **Test.** `test_keyed_pull_completes_after_a_cut_before_its_acceptance` in `tests/transfer/test_link_faults.py`.
-- **Cost.** One more call to the source for each keyed pull.
+- **Cost.** A keyed pull whose count fails after 10 s, for any reason, uploads its keys once more.

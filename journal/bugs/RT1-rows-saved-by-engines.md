@@ -5,7 +5,7 @@
 
 | Case | Symptom | Fix |
 |---|---|---|
-| Binary values in CSV | pandas writes `b'abc'` and DuckDB `\xFF`. That text was stored as the bytes, without an error. | A value that is entirely in one of these forms is decoded, if the column of the array is binary. Export writes bytes as they are, and quotes its header, so a file with a quoted header is not decoded. |
+| Binary values in CSV | pandas writes `b'abc'` and DuckDB `\xFF`. That text was stored as the bytes, without an error. | A value that is entirely in one of these forms is decoded, if its column is binary. Export escapes such a value ([GR1](GR1-bytes-depend-on-the-header.md)). |
 | Local mean time in pandas' CSV | The offset `-04:56:02` was refused. | An offset may have seconds. |
 | Maps in pandas' Parquet | pandas saves each entry as a list, which was refused. | A list of two elements converts to an entry. |
 | Nested durations in DuckDB's Parquet | Refused as 12 bytes | `INTERVAL` is decoded at any depth. |

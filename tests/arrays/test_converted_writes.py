@@ -331,6 +331,15 @@ def test_exported_bytes_and_text_are_not_unescaped(client, array_name, tmp_path)
     assert client.read(array_name).read_all()["text"].to_pylist() == 2 * texts
 
 
+def test_bytes_are_decoded_on_every_path(client, array_name, tmp_path):
+    (path := tmp_path / "rows.csv").write_text("\"a,b\",value\n1,b'abc'\n2,\\xFF\n")
+
+    assert run_main("load", array_name, path, "--type", "value=binary") == 0
+    assert run_main("upsert", array_name, path, "--on", "value") == 0
+
+    assert read_column(client, array_name) == [b"abc", b"\xff"]
+
+
 def test_local_mean_time_returns_from_pandas_csv(client, array_name, tmp_path):
     values = pa.array([datetime(1850, 1, 1, tzinfo=UTC)], pa.timestamp("us", "America/New_York"))
     client.write(array_name, {"id": [0], "value": values})

@@ -75,6 +75,7 @@ NODE_ONLY = [
     "fetch_principals",
     "get_capacity",
     "keys.get",
+    "keys.resend",
     "get_live_statuses",
     "list_coordinated",
     "losses.check_shard",

@@ -10,7 +10,6 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import replace
 
 import shardwire.encoding  # noqa: F401 (before its submodules, or threads can deadlock)
 from shardwire.client.arguments import RangeIndexOption
@@ -46,8 +45,6 @@ from shardwire.scan.key_upload import KEY_TIMEOUT_SECONDS, send_keys
 _RETRY_SECONDS = 0.2
 # A node that forwards the keys sends heartbeats for this long after its link has failed.
 _MAX_DETECTION_SECONDS = 2 * KEY_TIMEOUT_SECONDS
-# After a longer silence the pin may have expired, so the keys are sent again.
-_PIN_EXTENSION_TIMEOUT_SECONDS = KEY_TIMEOUT_SECONDS
 
 
 class KeyUpload:
@@ -101,22 +98,13 @@ class KeyUpload:
             upload_id=generate_id(), keys=self.key_set, schema=self._schema, **fields
         )
 
-        def upload_keys(end_time: float, handle: CallHandle) -> None:
-            nonlocal request
-            self._send_keys(STAGE_KEYS, request, end_time, handle)
-            if limits is not None:
-                # Until now, the pin of a client that died was to expire as a reader's does.
-                request = replace(request, stall_timeout=limits.stall_timeout)
-                seconds = min(_PIN_EXTENSION_TIMEOUT_SECONDS, limits.stall_timeout)
-                control.call(STAGE_KEYS, request, timeout=seconds)
-
         def release_keys() -> None:
             with suppress(ShardwireError):
                 control.call(RELEASE_KEYS, request, timeout=RELEASE_TIMEOUT_SECONDS)
 
-        renewal = start_renewal(lambda: control.call(STAGE_KEYS, request))
+        renewal = start_renewal(partial(control.call, STAGE_KEYS, request))
         try:
-            self._retry_upload(upload_keys, limits, "source")
+            self._retry_upload(partial(self._send_keys, STAGE_KEYS, request), limits, "source")
             yield
         except OutcomeUnknownError:
             # The pull may still wait for its own pin.

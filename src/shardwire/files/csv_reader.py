@@ -173,10 +173,7 @@ class CsvFile:
             (name, types[name] if name in types else self._infer_type(index))
             for index, name in enumerate(names)
         )
-        # Export quotes its header, and writes bytes as they are.
         escaped_names = {f.name for f in schema if is_binary_type(f.type)} & {*(columns or names)}
-        if escaped_names and (not array_schema or next(self._split_file(), b"").startswith(b'"')):
-            escaped_names = set()
         batches = self._convert_batches(schema, inferred_names, escaped_names)
         schema = pa.schema(field for field in schema if field.name not in omitted_types)
         return schema, prefetch_items(batches, _PREFETCHED_BATCH_COUNT)

@@ -1,6 +1,7 @@
-"""Reads binary values as pandas and DuckDB write them to CSV, which has no form for bytes."""
+"""Binary values as pandas and DuckDB write them to CSV, which has no form for bytes."""
 
 import codecs
+from collections.abc import Callable
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -18,13 +19,26 @@ def is_binary_type(data_type: pa.DataType) -> bool:
     return data_type in plain_types or pa.types.is_fixed_size_binary(data_type)
 
 
+def escape_bytes(values: pa.Array) -> pa.Array:
+    """Write the repr of the values that unescape_bytes would change."""
+    return _replace_escaped(values, lambda value: repr(value).encode())
+
+
 def unescape_bytes(texts: pa.Array) -> pa.Array:
-    """`texts` has the type binary. A value that is not entirely in one of the forms is kept."""
+    """A value that is not entirely in one of the forms is kept."""
+
+    def unescape_text(text: bytes) -> bytes:
+        content = text[2:-1] if text[-1] in b"'\"" else text
+        return codecs.decode(content, "unicode_escape").encode("latin-1")
+
+    return _replace_escaped(texts, unescape_text)
+
+
+def _replace_escaped(texts: pa.Array, convert_text: Callable[[bytes], bytes]) -> pa.Array:
+    """`texts` has the type binary or large_binary."""
     pattern = f"^(?:{_PYTHON_PATTERN}|{_DUCKDB_PATTERN})$"
     is_escaped = pc.match_substring_regex(texts, pattern).fill_null(False)
     if not is_escaped.true_count:
         return texts
-    escaped = texts.filter(is_escaped).to_pylist()
-    contents = (each[2:-1] if each[-1] in b"'\"" else each for each in escaped)
-    values = [codecs.decode(each, "unicode_escape").encode("latin-1") for each in contents]
+    values = list(map(convert_text, texts.filter(is_escaped).to_pylist()))
     return pc.replace_with_mask(texts, is_escaped, pa.array(values, texts.type))

@@ -223,6 +223,7 @@ def _format_column(field: pa.Field, values: pa.ChunkedArray) -> pa.Array | pa.Ch
     # These take 60 ms to import, and the other formats do not need them.
     import pyarrow.compute as pc
 
+    from shardwire.files.escaped_bytes import escape_bytes
     from shardwire.files.uuids import format_uuids
 
     def check_range(integers: pa.ChunkedArray, valid: range, content: str) -> None:
@@ -234,7 +235,9 @@ def _format_column(field: pa.Field, values: pa.ChunkedArray) -> pa.Array | pa.Ch
         return pa.chunked_array(map(format_uuids, values.chunks), pa.string())
     if data_type in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(data_type):
         try:
-            return values.cast(pa.large_string())
+            return escape_bytes(values.cast(pa.large_binary()).combine_chunks()).cast(
+                pa.large_string()
+            )
         except pa.ArrowInvalid:
             raise _build_csv_error(field, "bytes that are not valid UTF-8") from None
     if pa.types.is_time(data_type):

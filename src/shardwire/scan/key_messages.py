@@ -28,8 +28,6 @@ class StageKeysRequest(Struct, frozen=True, kw_only=True):
     keys: KeySet
     # None for retained keys.
     schema: bytes | None
-    # Set once a pull's keys have arrived. The pin must outlast any stall before its acceptance.
-    stall_timeout: Annotated[float, Meta(ge=0)] = 0.0
 
 
 class RetainKeysRequest(Struct, frozen=True):

@@ -70,7 +70,7 @@ def load_filter(context: WorkerContext, ticket: ScanTicket) -> SharedFilter | No
         return None if row_filter is None else SharedFilter(row_filter, ticket)
 
     def compile_keys(reserve_bytes: ReserveBytes) -> SharedFilter:
-        batch = decode_keys(keys, _fetch_keys(context, keys.digest), reserve_bytes)
+        batch = decode_keys(keys, fetch_keys(context, keys.digest), reserve_bytes)
         row_filter = compile_subset(ticket.where, ticket.subset, batch, schema)
         assert row_filter is not None
         del batch
@@ -102,7 +102,7 @@ class KeyRestorer:
     def _fetch_key_sets(self, digests: set[str]) -> None:
         for digest in digests:
             try:
-                _fetch_keys(self._context, digest)
+                fetch_keys(self._context, digest)
             except NodeUnreachableError:
                 continue
             except DataUnavailableError:
@@ -126,7 +126,7 @@ def rank_key_holders(view: MemberView, digest: str) -> list[Member]:
     return members
 
 
-def _fetch_keys(context: WorkerContext, digest: str) -> Bytes:
+def fetch_keys(context: WorkerContext, digest: str) -> Bytes:
     with suppress(DataUnavailableError), context.store.open(get_key_object_id(digest)) as stored:
         return stored.get_block(0)
     members = rank_key_holders(context.directory, digest)
@@ -166,11 +166,11 @@ def _get_keys(context: WorkerContext, request: GetKeysRequest, call: DataCall) -
     return Empty()
 
 
-def _forward_keys(call: DataCall, send: Callable[[], None]) -> None:
+def forward_keys(send_heartbeat: Callable[[], None], send: Callable[[], None]) -> None:
     with ThreadPool(1, "keys") as executor:
         future = executor.submit(send)
         while not wait([future], HEARTBEAT_INTERVAL_SECONDS).done:
-            call.send_heartbeat()
+            send_heartbeat()
         future.result()
 
 
@@ -196,13 +196,15 @@ def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -
     # Blocks can be slightly larger than their values.
     check_limit("byte count of the encoded keys", len(content), 2 * MAX_KEY_BYTES)
     if not len(content):
-        content = _fetch_keys(context, ticket.digest)
+        content = fetch_keys(context, ticket.digest)
     if ticket.next_route is not None:
         first, *rest = ticket.next_route.addresses
         route = replace(ticket.next_route, addresses=(first, *random.sample(rest, len(rest))))
         # This node may be the one without a link, so the client must soon try another.
         end_time = time.monotonic() + KEY_TIMEOUT_SECONDS
-        _forward_keys(call, partial(send_keys, context.rpc, route, content, end_time=end_time))
+        forward_keys(
+            call.send_heartbeat, partial(send_keys, context.rpc, route, content, end_time=end_time)
+        )
         return Empty()
     _store_keys(context, ticket.digest, content)
     members = rank_key_holders(context.directory, ticket.digest)
@@ -213,7 +215,7 @@ def _put_keys(context: WorkerContext, request: PutKeysRequest, call: DataCall) -
     if node_count := ticket.copy_count - 1:
         with guard_calls(context, MIN_KEY_COPY_COUNT) as handle:
             send = partial(send_keys, context.rpc, route, content, node_count, handle=handle)
-            _forward_keys(call, send)
+            forward_keys(call.send_heartbeat, send)
     if ticket.array is None and ticket.copy_count > 1:
         holders = members[: get_metadata_copy_count(ticket.copy_count)]
         start_background_thread(partial(_notify_holders, context, copy_ticket, holders), "keys")

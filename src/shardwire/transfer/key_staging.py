@@ -23,7 +23,6 @@ from shardwire.scan.key_messages import (
     StageKeysRequest,
 )
 from shardwire.scan.keys import MIN_KEY_COPY_COUNT, rank_key_holders
-from shardwire.transfer.source import limit_pin_ttl
 from shardwire.transfer.source_client import SourceClient, get_source_client
 
 
@@ -41,10 +40,9 @@ class KeyStagingService:
             _get_pin_id(request, caller),
             request.array,
             request.version_id or "",
-            limit_pin_ttl(LEASE_TTL_SECONDS + request.stall_timeout, caller),
+            LEASE_TTL_SECONDS,
             caller.name,
             subset=Subset(keys=request.keys),
-            sequence=(0, int(request.stall_timeout > 0)),
         )
         version = await self._pin_version(pin)
         if request.schema is not None:

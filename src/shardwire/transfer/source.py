@@ -132,10 +132,6 @@ def _get_pin_id(caller: Caller, pin_key: str) -> str:
     return get_caller_prefix(caller) + pin_key
 
 
-def limit_pin_ttl(ttl: float, caller: Caller) -> float:
-    return min(ttl, messages.MAX_JOB_PIN_TTL_SECONDS) if caller.job else ttl
-
-
 def _build_pin(request: PinRequest, caller: Caller) -> Pin:
     validate_name("array", request.array)
     validate_name("transfer", request.transfer_id)
@@ -146,7 +142,7 @@ def _build_pin(request: PinRequest, caller: Caller) -> Pin:
         id=_get_pin_id(caller, request.pin_key),
         array=request.array,
         version_id=request.version_id or "",
-        ttl=limit_pin_ttl(request.ttl, caller),
+        ttl=min(request.ttl, messages.MAX_JOB_PIN_TTL_SECONDS) if caller.job else request.ttl,
         holder=caller.name,
         transfer_id=request.transfer_id,
         columns=request.columns,

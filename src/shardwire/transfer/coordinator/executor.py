@@ -1,12 +1,14 @@
 """The I/O of each command. Every call has a timeout, and only the state machine retries."""
 
 import asyncio
+import time
 from collections.abc import Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from shardwire.arrays.commit import check_version
-from shardwire.arrays.messages import build_source_changed_error
+from shardwire.arrays.messages import LEASE_TTL_SECONDS, build_source_changed_error
 from shardwire.arrays.ordering import build_ordering
 from shardwire.arrays.pins import list_pins
 from shardwire.arrays.records import (
@@ -21,7 +23,13 @@ from shardwire.catalog import Transaction
 from shardwire.cluster.holder_fence import list_holders, load_holder_fence
 from shardwire.cluster.tasks import run_all
 from shardwire.context import ControlContext
-from shardwire.errors import ArrayExistsError, ArrayNotFoundError, StaleEpochError
+from shardwire.errors import (
+    ArrayExistsError,
+    ArrayNotFoundError,
+    DataUnavailableError,
+    ShardwireError,
+    StaleEpochError,
+)
 from shardwire.maintenance.losses.abandonment import is_abandonment_requested
 from shardwire.maintenance.messages import JOB_POLL_TIMEOUT_SECONDS
 from shardwire.model.metadata import Shard, Version, get_original_id
@@ -30,7 +38,8 @@ from shardwire.rpc.endpoint import Endpoint, Request, Response
 from shardwire.security.principals import Authorization, Permission
 from shardwire.transfer import records
 from shardwire.transfer.coordinator import events
-from shardwire.transfer.messages import SliceSpec
+from shardwire.transfer.key_resending import resend_keys
+from shardwire.transfer.messages import SliceSpec, Snapshot
 from shardwire.transfer.receiver import messages
 from shardwire.transfer.records import TransferRecord
 from shardwire.transfer.reuse.messages import Reuse
@@ -82,6 +91,7 @@ class Executor:
         self._authorization = Authorization(record.status.owner, record.owner_id, grants)
         self._report_event = report_event
         self._counter = SliceCounter(context, self._record_scan)
+        self._may_lack_keys, self._has_tried_keys = True, False
 
     async def execute_command(self, command: events.Command) -> object:
         context = self._context
@@ -103,7 +113,11 @@ class Executor:
                 await self._source.release_pin(command.request)
                 return None
             case events.CountSlice():
-                return await self._count_slice(command)
+                try:
+                    return await self._count_slice(command)
+                except DataUnavailableError:
+                    await self._resend_keys(command.snapshot)
+                    raise
             case events.SizeStripes(_, snapshot, stripes, capacities):
                 return await self._counter.size_stripes(snapshot, stripes, capacities)
             case events.MeasureBuckets(_, requests):
@@ -128,6 +142,25 @@ class Executor:
 
     def _record_scan(self, age_seconds: float) -> None:
         self._report_event(events.Scanned(age_seconds))
+
+    async def _resend_keys(self, snapshot: Snapshot) -> None:
+        """Do so once, if the upload's pin can have expired before the pull had its own."""
+        spec, context = self._spec, self._context
+        is_late = time.time() - self._record.status.start_time > LEASE_TTL_SECONDS / 2
+        is_remote = spec.source_cluster != context.config.cluster
+        if not (spec.subset.keys and is_late and is_remote and self._may_lack_keys):
+            return
+        # A repeated attempt is no progress.
+        is_first, self._has_tried_keys = not self._has_tried_keys, True
+
+        def record_progress() -> None:
+            if is_first:
+                self._record_scan(0.0)
+
+        with suppress(ShardwireError):
+            arguments = spec.source_array, snapshot.version_id, spec.subset.keys
+            await resend_keys(context, self._source, *arguments, record_progress)
+            self._may_lack_keys = False
 
     async def _count_slice(self, command: events.CountSlice) -> events.SliceCount:
         snapshot, counter = command.snapshot, self._counter

@@ -17,6 +17,7 @@ from shardwire.model.metadata import Shard
 from shardwire.rpc.data_server import DataCall
 from shardwire.rpc.endpoint import Empty
 from shardwire.scan.stream_scheduler import get_stream_scheduler
+from shardwire.transfer.key_resending import register_key_resending
 from shardwire.transfer.receiver import messages
 from shardwire.transfer.receiver.assembly import assemble_shard, fetch_extent_page
 from shardwire.transfer.receiver.assigned_work import AssignedWork
@@ -166,6 +167,7 @@ async def _wait_for_response(work: AssignedWork | None, timeout: float) -> PollR
 def register_worker(context: WorkerContext) -> None:
     receiver = Receiver(context)
     register_reuse(context)
+    register_key_resending(context)
     register_shuffle(context, receiver.get_shuffle_work)
     context.server.register(messages.RESERVE, receiver.reserve_memory)
     context.server.register(messages.GET_CAPACITY, receiver.get_capacity)
