@@ -90,11 +90,8 @@ def get_percent(text):
 
 def follow_transfer(page, transfer, pattern):
     """Update the page until the transfer's panel matches. Return all its current texts."""
-    # Chromium aborts its requests whenever another test adds a network interface.
     script = """async (id) => {
-        const overview = await fetchOverview().catch(() => null);
-        if (!overview) return "";
-        renderOverview(overview);
+        renderOverview(await fetchOverview());
         return document.querySelector(`[data-key='${id}']`)?.innerText ?? "";
     }"""
     texts = []
@@ -108,14 +105,16 @@ def follow_transfer(page, transfer, pattern):
     return texts
 
 
+def check_received_bytes(text, transfer, expected_bytes):
+    status = transfer.get_status()
+    shown_bytes = 1e6 * float(re.search(r"([\d.]+) MB received", text)[1])
+    assert shown_bytes == pytest.approx(status.wire_bytes, abs=1e5)
+    assert status.wire_bytes - status.resent_bytes == pytest.approx(expected_bytes, rel=0.25)
+
+
 def list_rates(texts):
     rates = re.findall(r"^([\d.]+) ([kM])B/s$", "\n".join(texts), re.MULTILINE)
     return [float(value) * {"k": 1e3, "M": 1e6}[unit] for value, unit in rates]
-
-
-def check_percents(texts):
-    percents = [get_percent(text) for text in texts if "streaming" in text]
-    assert percents == sorted(percents) and percents[0] < percents[-1] <= 100
 
 
 @pytest.mark.parametrize("platform", ["tests.transfer.shuffle_gates"], indirect=True)
@@ -133,8 +132,13 @@ def test_capped_sorted_pull_is_shown_from_start_to_end(open_page, platform, moth
     assert staging and not any(" left" in text for text in staging)
     assert not any("/s" in text or "cap" in text for text in texts if "Sorting" in text)
     assert 0 < max(list_rates(texts)) < 2 * CAP_BYTES_PER_SECOND
-    check_percents(texts)
-    assert re.search(r"250,000 rows\n.*\n2\.\d MB received", texts[-1])
+    percents = [get_percent(text) for text in texts if "streaming" in text]
+    assert percents[0] < 95 <= max(percents) <= 100
+    # Only a stripe that moves to another node lowers the staged share.
+    staged = [min(percent, 95) for percent in percents]
+    assert staged == sorted(staged) or transfer.get_status().resent_bytes
+    assert "250,000 rows" in texts[-1]
+    check_received_bytes(texts[-1], transfer, 2e6)
 
 
 def test_capped_refresh_is_shown_from_start_to_end(open_page, mother, lab):
@@ -156,7 +160,8 @@ def test_capped_refresh_is_shown_from_start_to_end(open_page, mother, lab):
         for text in texts
         if re.search("streaming.*\n4,000,000 reused", text, re.DOTALL)
     )
-    assert re.search(r"4,500,000 rows\n4,000,000 reused\n.*\n4\.\d MB received", texts[-1])
+    assert "4,500,000 rows\n4,000,000 reused" in texts[-1]
+    check_received_bytes(texts[-1], transfer, 4e6)
     wait_for_text(source_page, "#pins", "No outgoing transfers")
 
 

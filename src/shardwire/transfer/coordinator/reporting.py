@@ -147,7 +147,9 @@ def _sum_stripes(attempt: Attempt) -> tuple[float, float, int]:
             copied_count += sum(others[: record.replicas - 1]) * (first == stripe.row_count)
             total_copy_count += stripe.row_count * (record.replicas - 1)
     share = _get_staging_share(attempt) if record.shuffle else 0.0
-    progress = (row_count + share * (staged_count - row_count)) / max(1, record.status.row_count)
+    # Helpers free their staged rows once all are sorted.
+    unsorted_count = max(0, staged_count - row_count)
+    progress = (row_count + share * unsorted_count) / max(1, record.status.row_count)
     return progress, copied_count / max(1, total_copy_count), duplicate_bytes
 
 

@@ -86,6 +86,8 @@ class ShuffleWork(AssignedWork):
         self._completion: Future[None] = Future()
         # Whether a task has failed since one last succeeded.
         self._has_failed = False
+        # The wire bytes of the complete staged stripes that were freed. They were not resent.
+        self._consumed_bytes = 0
 
     @property
     def _assignment(self) -> Assignment:
@@ -101,6 +103,8 @@ class ShuffleWork(AssignedWork):
             self._completion = Future()
             super().update_jobs(assignment)
             for start in self._get_tasks().surplus_starts:
+                if self.ledger.get_digest(start):
+                    self._consumed_bytes += self.ledger.statuses[start].wire_bytes
                 self.ledger.retain_extents(start, ())
             self._queue_tasks()
 
@@ -142,7 +146,9 @@ class ShuffleWork(AssignedWork):
                 stripe = stripes.get(self.ledger.find_stripe(task.start))
                 if share and stripe and self._is_missing(stripe, task.start, task.stop):
                     row_counts[stripe.start] += int(share * (task.stop - task.start))
-            return replace(super()._get_status(), fetched_row_counts=dict(row_counts))
+            status = super()._get_status()
+            resent_bytes = status.resent_bytes - self._consumed_bytes
+        return replace(status, resent_bytes=resent_bytes, fetched_row_counts=dict(row_counts))
 
     def _replace_assignment(self, assignment: Assignment) -> None:
         staged_nodes, self.reception.assignment = self._get_tasks().staged_nodes, assignment
