@@ -60,7 +60,7 @@ class Restorer:
         return not self._has_listing or (bool(self._missing) and not self._is_failing)
 
     def set_missing_copies(self, copies: Sequence[Copy], retired_ids: Collection[str] = ()) -> None:
-        """`retired_ids` get no reservation, because they mostly share the blocks of the others."""
+        """`retired_ids` are fetched last. They may share the blocks of the others."""
         with self._lock:
             self._retired_ids = retired_ids
             self._missing = {
@@ -156,22 +156,28 @@ class Restorer:
     def _reserve_memory(self) -> None:
         """Keep writers from taking the memory that the missing copies need."""
         store = self._store
-        required_bytes = sum(map(self._count_required_bytes, self._missing.values()))
-        if not required_bytes:
+        sizes = {key: self._count_required_bytes(copy) for key, copy in self._missing.items()}
+        if not (total_bytes := sum(sizes.values())):
             # Unlike a reservation of 0 bytes, this does not make the next pass see a changed store.
             return store.release_reservation(RESTORE_INTENT)
         # The running fetches have already drawn their memory from the reservation.
-        required_bytes = max(0, required_bytes - store.get_allocated_bytes(RESTORE_INTENT))
+        total_bytes -= store.get_allocated_bytes(RESTORE_INTENT)
+        current_bytes = total_bytes - sum(sizes.get(key, 0) for key in self._retired_ids)
+        reserved_bytes = store.get_reserved_bytes(RESTORE_INTENT)
         unreserved_bytes = int(_UNRESERVED_HEADROOM_SHARE * store.get_usage().headroom_bytes)
         available_bytes = max(0, store.get_available_bytes(uses_headroom=True) - unreserved_bytes)
-        max_bytes = store.get_reserved_bytes(RESTORE_INTENT) + available_bytes
+        byte_count = max(
+            0,
+            min(current_bytes, reserved_bytes + available_bytes),
+            # The size of retired copies can be far too high, so they leave the headroom to deletes.
+            min(total_bytes, reserved_bytes + store.get_available_bytes()),
+        )
         # If a writer is faster, the next collection pass reserves what is left.
         with suppress(InsufficientMemoryError):
-            store.reserve(RESTORE_INTENT, min(required_bytes, max_bytes), uses_headroom=True)
+            store.reserve(RESTORE_INTENT, byte_count, uses_headroom=True)
 
     def _count_required_bytes(self, copy: Copy) -> int:
-        key = copy.object_id
-        is_exempt = key in self._lost_ids or key in self._retired_ids or self._store.contains(key)
+        is_exempt = copy.object_id in self._lost_ids or self._store.contains(copy.object_id)
         return 0 if is_exempt else copy.stored_bytes + PAGE_BYTES
 
     def _take_next(self, queue: deque[Copy]) -> Copy | None:
