@@ -29,6 +29,7 @@ def main():
     add("--rate", type=float, default=12, help="commands a second, on both sides together")
     add("--seconds", type=float, default=12, help="the duration of each phase with both loads")
     add("--rounds", type=int, default=3)
+    add("--busy-host", action="store_true", help="spin on every core during the rounds")
     options = parser.parse_args()
     if options.name == "pulls":
         for node_count in options.nodes:

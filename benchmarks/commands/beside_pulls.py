@@ -7,11 +7,12 @@ commands alone, pulls alone, and both. Every answer is checked.
 import itertools
 import os
 import random
+import sys
 import threading
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 
 import numpy as np
@@ -19,7 +20,7 @@ import psutil
 import pyarrow.compute as pc
 
 import shardwire
-from benchmarks.processes import pin_nodes
+from benchmarks.processes import pin_nodes, run_processes
 from shardwire.sample_data import generate_events
 
 _BATCH_ROW_COUNT = 250_000
@@ -105,6 +106,13 @@ def _run_pulls(client, pull_count, expected_row_count):
         future.result()
 
 
+def _occupy_cores():
+    """Spin on each core, in a session of its own, as the programs of other users would."""
+    spin = [sys.executable, "-c", "while True: pass"]
+    commands = (["setsid", "taskset", "-c", str(core), *spin] for core in os.sched_getaffinity(0))
+    return run_processes(commands, {})
+
+
 def _measure_phase(run_phase):
     """Return the start time, the stop time and the busy share of this process's cores."""
     psutil.cpu_percent(percpu=True)
@@ -140,7 +148,10 @@ def print_latencies(node_count, options):
         alone, beside, phases = defaultdict(list), defaultdict(list), []
         run_commands(options.seconds / 2, alone)
         client = platform.connect("destination")
-        with _run_pulls(client, options.pulls, expected_row_count) as count_pulls:
+        with (
+            _run_pulls(client, options.pulls, expected_row_count) as count_pulls,
+            _occupy_cores() if options.busy_host else nullcontext(),
+        ):
             for _ in range(options.rounds):
                 phases.append(_measure_phase(partial(time.sleep, options.seconds / 2)))
                 phases.append(_measure_phase(partial(run_commands, options.seconds, beside)))

@@ -15,8 +15,10 @@ from chaos.profiles import PROFILES
 from chaos.runner import run_local_seed
 from shardwire.sample_data import generate_events
 from tests.conftest import IDLE_CORE_COUNT
+from tests.overload.probes import assert_prompt, prepare_clients, probe_latency, start_platform
 from tests.support.platforms import (
     MAX_LATENCY_SECONDS,
+    generate_random_table,
     list_processes,
     measure_seconds,
     requires_etcd,
@@ -65,6 +67,24 @@ def test_commands_are_prompt_after_an_overload(cores, tmp_path):
     run_local_seed(1, tmp_path, replace(PROFILES["overload"], fault_count=2))
 
     assert [violation.message for violation in check_latency(load_history(tmp_path))] == []
+
+
+def test_commands_are_prompt_beside_a_burst_of_pulls_on_full_links(cores):
+    """P3.a, SX14: twelve pulls fill 10 Mbit/s links, and 100 more start through one node."""
+    with start_platform(4, 4) as platform, ThreadPoolExecutor(100) as pool:
+        mother, lab = prepare_clients(platform, bulk=generate_random_table(20))
+        with probe_latency({"mother": mother, "lab": lab}, interval=0.4) as samples:
+            platform.network.set_link_rate(10)
+            for index in range(12):
+                lab.pull("mother", "bulk", name=f"large{index}")
+            time.sleep(2)
+            pulls = [
+                pool.submit(lab.pull, "mother", "tiny", name=f"copy{index}") for index in range(100)
+            ]
+            time.sleep(11)
+        for pull in pulls:
+            pull.result()
+        assert_prompt(samples)
 
 
 def select_newest(share):
