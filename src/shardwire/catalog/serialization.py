@@ -20,10 +20,10 @@ def encode_record(record: object) -> bytes:
     return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(record)
 
 
-def encode_compressed_record(record: object) -> bytes:
+def encode_compressed_record(record: object, min_bytes: int = _MIN_COMPRESSED_BYTES) -> bytes:
     """For large records that are rewritten often. etcd keeps its recent writes in memory."""
     value = encode_record(record)
-    if not _MIN_COMPRESSED_BYTES <= len(value) <= _MAX_UNCOMPRESSED_BYTES:
+    if not min_bytes <= len(value) <= _MAX_UNCOMPRESSED_BYTES:
         return value
     return min(
         value, bytes([FORMAT_VERSION | _COMPRESSED_FLAG]) + compress_frame(value[1:]), key=len

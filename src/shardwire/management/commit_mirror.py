@@ -13,6 +13,7 @@ from shardwire.arrays.records import ARRAY_PREFIX, VERSION_PREFIX
 from shardwire.arrays.tags import TAG_PREFIX
 from shardwire.catalog.commit_log import Proposal
 from shardwire.catalog.record_kinds import is_durable_key
+from shardwire.catalog.serialization import decode_record, encode_compressed_record
 from shardwire.cluster.calls import get_control_monitor
 from shardwire.cluster.members import select_successors
 from shardwire.context import ControlContext
@@ -23,7 +24,8 @@ from shardwire.rpc.endpoint import Access, Caller, Empty, Endpoint
 
 class CommitCopy(Struct, frozen=True):
     epoch: str
-    commit: Proposal
+    # A compressed Proposal. The records of a group commit are much alike.
+    commit: bytes
 
 
 STORE_COMMIT = Endpoint("cluster.store_commit", CommitCopy, Empty, Access.NODE)
@@ -48,7 +50,7 @@ class CommitMirror:
             with suppress(CatalogUnavailableError):
                 await catalog.get_revision()
         if request.epoch == catalog.identity.epoch:
-            await catalog.store_copy(request.commit)
+            await catalog.store_copy(decode_record(request.commit, Proposal))
         return Empty()
 
     async def copy_commit(self, commit: Proposal) -> None:
@@ -59,7 +61,8 @@ class CommitMirror:
         )
         if not changes_array and not any(map(is_durable_key, keys)):
             return
-        request = CommitCopy(self._context.catalog.identity.epoch, commit)
+        encoded = encode_compressed_record(commit, min_bytes=0)
+        request = CommitCopy(self._context.catalog.identity.epoch, encoded)
         calls = {
             self._context.start_task(self._send_copy(address, request)): address
             for address in self._choose_holders()
