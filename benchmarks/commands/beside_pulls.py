@@ -107,9 +107,9 @@ def _run_pulls(client, pull_count, expected_row_count):
 
 
 def _occupy_cores():
-    """Spin on each core, in a session of its own, as the programs of other users would."""
+    """Linux divides the cores among sessions, so these get half of them and the nodes the rest."""
     spin = [sys.executable, "-c", "while True: pass"]
-    commands = (["setsid", "taskset", "-c", str(core), *spin] for core in os.sched_getaffinity(0))
+    commands = (["taskset", "-c", str(core), *spin] for core in os.sched_getaffinity(0))
     return run_processes(commands, {})
 
 
