@@ -4,6 +4,7 @@ import asyncio
 import time
 from asyncio import FIRST_COMPLETED
 from collections import Counter
+from contextlib import ExitStack
 from functools import wraps
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -157,15 +158,20 @@ async def test_shapes_beyond_the_limit_share_one_flow_for_each_kind():
     assert count_running(request_turns(queue, 1, kind="append")) == 1
 
 
+@pytest.mark.parametrize(
+    ("work_count", "age", "expected_count"), [(100, 0, 0), (1, 0, LONG_COUNT - 1), (1, 0.2, 0)]
+)
 @run_in_loop
-async def test_work_that_cannot_wait_delays_only_its_own_flow():
-    """JO31."""
+async def test_work_that_cannot_wait_delays_only_its_own_flow(work_count, age, expected_count):
+    """JO31. Work with an `age` has waited in its client, behind more of its kind."""
     queue = create_queue()
-    taken = [queue.take_turn("ann", ("query", "a")) for _ in range(100)]
-    waiting = request_turns(queue, 100)
-    assert (count_running(taken), count_running(waiting)) == (100, 0)
-    assert count_running(request_turns(queue, 1, shape="b")) == 1
-    replace_running(queue, taken)
+    with ExitStack() as charges:
+        with patch.object(command_queue, "time", SimpleNamespace(monotonic=lambda: 100.0)):
+            for _ in range(work_count):
+                charges.enter_context(queue.charge_flow("ann", ("query", "a"), 100 - age))
+        waiting = request_turns(queue, 100)
+        assert count_running(waiting) == expected_count
+        assert count_running(request_turns(queue, 1, shape="b")) == 1
     assert count_running(waiting) == LONG_COUNT - 1
 
 

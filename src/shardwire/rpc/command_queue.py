@@ -18,8 +18,8 @@ journal/command-queue.md has the measurements.
 import asyncio
 import re
 import time
-from collections.abc import AsyncIterator, Callable, Hashable, MutableMapping
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Hashable, Iterator, MutableMapping
+from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -158,10 +158,22 @@ class CommandQueue:
         self._start_commands()
         return turn
 
-    def take_turn(self, user: str, shape: Shape) -> Turn:
-        """Charge the flow for work that must not wait. Its waiting commands then follow that."""
+    @contextmanager
+    def charge_flow(self, user: str, shape: Shape, start_time: float) -> Iterator[None]:
+        """Charge the flow for work that must not wait. Its waiting commands then follow that.
+
+        Work that has waited in its client stands for the backlog there, and fills the flow's share.
+        """
         self._start_turn(turn := self._create_turn(user, shape))
-        return turn
+        turns, has_backlog = [turn], time.monotonic() - start_time > _CAPACITY_SECONDS
+        while has_backlog and len(turns) * turn.flow.weight < 1:
+            turns.append(self._create_turn(user, shape))
+            self._start_turn(turns[-1])
+        try:
+            yield
+        finally:
+            for turn in turns:
+                self.release_turn(turn)
 
     def release_turn(self, turn: Turn) -> None:
         """Further calls have no effect."""

@@ -37,9 +37,11 @@ from shardwire.limits import (
 )
 from shardwire.model.column_spec import check_slice_limits
 from shardwire.model.metadata import generate_id
+from shardwire.rpc.control_server import current_call
 from shardwire.rpc.endpoint import Access, Caller, Empty
 from shardwire.transfer import messages
 from shardwire.transfer.assignment import adapt_partition, validate_partition
+from shardwire.transfer.coordinator.driver import get_pull_shape
 from shardwire.transfer.coordinator.executor import build_exists_error, list_required_grants
 from shardwire.transfer.coordinator.takeover import WATCH_SECONDS, Supervisor, get_supervisor
 from shardwire.transfer.discovery import may_read_source
@@ -103,6 +105,13 @@ class TransferService:
         _validate_seconds("deadline", request.deadline)
         if request.if_version is not None and not spec.replace:
             raise InvalidRequestError("if_version needs replace=True")
+        shape = get_pull_shape(self._supervisor.get_source(spec.source_cluster), spec)
+        # Callers wait for acceptances, so a burst is accepted before more of its pulls start.
+        with context.server.queue.charge_flow(caller.name, shape, current_call.get().start_time):
+            return await self._start_or_join(request, caller)
+
+    async def _start_or_join(self, request: PullRequest, caller: Caller) -> TransferStatus:
+        context, spec = self._context, request.spec
         if not request.has_joined and (record := await self._start_if_new(request, caller)):
             return await self._wait_for_acceptance(record)
         while True:

@@ -12,13 +12,13 @@ from shardwire.cluster.members import Member
 from shardwire.cluster.placement import subdivide_domains
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
-from shardwire.rpc.command_queue import Turn, get_statement_shape
+from shardwire.rpc.command_queue import Shape, Turn, get_statement_shape
 from shardwire.transfer.coordinator import events, pinning, reporting
 from shardwire.transfer.coordinator.attempt import get_queued_write_seconds
 from shardwire.transfer.coordinator.call_budget import get_call_budget
 from shardwire.transfer.coordinator.executor import Executor
 from shardwire.transfer.coordinator.state import apply_events, create_state
-from shardwire.transfer.messages import Milestone, Snapshot, TransferStatus
+from shardwire.transfer.messages import Milestone, SliceSpec, Snapshot, TransferStatus
 from shardwire.transfer.records import Checkpoint, TransferRecord
 from shardwire.transfer.source_client import SourceClient
 
@@ -32,6 +32,10 @@ _MAX_BATCH_DELAY_SECONDS = 1.0
 # logarithm of the queue's length.
 _PIN_SECONDS_PER_POSITION = 0.05
 _SOURCE_COMMANDS = (events.PinSnapshot, events.ReleasePin, events.CountSlice, events.SizeStripes)
+
+
+def get_pull_shape(source: SourceClient, spec: SliceSpec) -> Shape:
+    return ("pull", source), spec.source_array, get_statement_shape(spec.where or "")
 
 
 def _is_receiver_report(event: events.Event) -> bool:
@@ -65,13 +69,7 @@ class Coordinator:
         self._source = source
         self._queue = context.server.queue
         self._budget = get_call_budget(source)
-        request = record.status.request
-        self._shape = (
-            ("pull", source),
-            request.source_array,
-            get_statement_shape(request.where or ""),
-        )
-        self._acceptance: Turn | None = None
+        self._shape = get_pull_shape(source, record.status.request)
         self._turn: Turn | None = None
         self._start_time = time.monotonic()
         # What the latest renewal added to the pin's time to live, if the source confirmed it.
@@ -140,8 +138,8 @@ class Coordinator:
             self._set_timer(math.inf)
             for task in self._tasks:
                 task.cancel()
-            for turn in filter(None, [self._turn, self._acceptance]):
-                self._queue.release_turn(turn)
+            if self._turn is not None:
+                self._queue.release_turn(self._turn)
 
     def _apply_events(self, batch: list[events.Event]) -> None:
         previous = self._state
@@ -178,13 +176,6 @@ class Coordinator:
             or any(map(_is_receiver_report, batch))
         ):
             self._queue.release_turn(self._turn)
-        # Callers wait for acceptances, so a burst is accepted before more of its pulls start.
-        if self._acceptance is None and record.status.state == "accepting":
-            self._acceptance = self._queue.take_turn(record.status.owner, self._shape)
-        elif (
-            self._acceptance and self._acceptance.is_running and record.status.state != "accepting"
-        ):
-            self._queue.release_turn(self._acceptance)
 
     async def _execute_in_turn(self, command: events.Command) -> object:
         """Until the pull's turn, only execute commands on the record and the pin."""
