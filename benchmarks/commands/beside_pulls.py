@@ -7,7 +7,6 @@ commands alone, pulls alone, and both. Every answer is checked.
 import itertools
 import os
 import random
-import sys
 import threading
 import time
 from collections import defaultdict
@@ -20,7 +19,7 @@ import psutil
 import pyarrow.compute as pc
 
 import shardwire
-from benchmarks.processes import pin_nodes, run_processes
+from benchmarks.processes import occupy_cores, pin_nodes
 from shardwire.sample_data import generate_events
 
 _BATCH_ROW_COUNT = 250_000
@@ -106,13 +105,6 @@ def _run_pulls(client, pull_count, expected_row_count):
         future.result()
 
 
-def _occupy_cores():
-    """Linux divides the cores among sessions, so these get half of them and the nodes the rest."""
-    spin = [sys.executable, "-c", "while True: pass"]
-    commands = (["taskset", "-c", str(core), *spin] for core in os.sched_getaffinity(0))
-    return run_processes(commands, {})
-
-
 def _measure_phase(run_phase):
     """Return the start time, the stop time and the busy share of this process's cores."""
     psutil.cpu_percent(percpu=True)
@@ -150,7 +142,7 @@ def print_latencies(node_count, options):
         client = platform.connect("destination")
         with (
             _run_pulls(client, options.pulls, expected_row_count) as count_pulls,
-            _occupy_cores() if options.busy_host else nullcontext(),
+            occupy_cores() if options.busy_host else nullcontext(),
         ):
             for _ in range(options.rounds):
                 phases.append(_measure_phase(partial(time.sleep, options.seconds / 2)))

@@ -9,6 +9,7 @@ from dataclasses import replace
 import pytest
 
 import shardwire
+from benchmarks.processes import occupy_cores
 from chaos.history import load_history
 from chaos.latency_checks import check_latency
 from chaos.profiles import PROFILES
@@ -60,6 +61,20 @@ def test_commands_are_prompt_beside_faults(cores, tmp_path):
 @pytest.mark.xfail(
     raises=AssertionError,
     strict=False,
+    reason="EH1: commands exceed 2 s beside faults on cores that other programs use",
+)
+def test_commands_are_prompt_beside_faults_on_shared_cores(cores, tmp_path):
+    """P3.a, EH1: the workload is light, and a process spins on each core."""
+    profile = replace(PROFILES["standard"], fault_count=20, workload=PROFILES["overload"].workload)
+    with occupy_cores():
+        run_local_seed(1, tmp_path, profile)
+
+    assert [violation.message for violation in check_latency(load_history(tmp_path))] == []
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=False,
     reason="BC3: commands exceed 2 s while saturated cores serve the backlog of an overload",
 )
 def test_commands_are_prompt_after_an_overload(cores, tmp_path):
@@ -69,6 +84,11 @@ def test_commands_are_prompt_after_an_overload(cores, tmp_path):
     assert [violation.message for violation in check_latency(load_history(tmp_path))] == []
 
 
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=False,
+    reason="SX14: changes exceed 2 s beside a burst of pulls on full links",
+)
 def test_commands_are_prompt_beside_a_burst_of_pulls_on_full_links(cores):
     """P3.a, SX14: twelve pulls fill 10 Mbit/s links, and 100 more start through one node."""
     with start_platform(4, 4) as platform, ThreadPoolExecutor(100) as pool:

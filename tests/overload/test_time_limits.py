@@ -175,7 +175,7 @@ def test_keyed_pulls_are_prompt_beside_a_paused_node(has_trigger):
 @pytest.mark.xfail(
     raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
     strict=False,
-    reason="JO31: 400 pulls at once are accepted after 4.8 s",
+    reason="JO31: 400 pulls at once are accepted after up to 3 s",
 )
 @pytest.mark.idle_cores
 def test_burst_of_pulls_is_accepted_promptly(has_trigger):

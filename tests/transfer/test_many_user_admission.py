@@ -7,16 +7,20 @@ from dataclasses import replace
 import pytest
 
 import shardwire
-from tests.support.platforms import collect_latencies, requires_etcd, wait_until
+from tests.support.platforms import (
+    MAX_LATENCY_SECONDS,
+    collect_latencies,
+    requires_etcd,
+    wait_until,
+)
 from tests.transfer.pull_scenarios import connect_to_node
 
 PULL_COUNT = 300
-# The README's figure for a burst of pulls (JO31).
-MAX_BURST_LATENCY_SECONDS = 5
 
 
 @requires_etcd
 @pytest.mark.skipif("not config.getoption('full_scale')", reason="needs --full-scale")
+@pytest.mark.idle_cores
 @pytest.mark.parametrize("user_count", [20, 1], ids=["trigger", "control"])
 def test_raised_limit_admits_pulls_of_many_users(user_count):
     """ZH1 (XC6), P3.a, P4.b: the slots of a node must not grow with the number of users."""
@@ -43,4 +47,4 @@ def test_raised_limit_admits_pulls_of_many_users(user_count):
             wait_until(lambda: len(lab.list_arrays()) > PULL_COUNT, 75)
         states = Counter(each.last_status.state for each in lab.list_transfers())
         assert states == {"committed": PULL_COUNT}
-        assert max(latencies) < MAX_BURST_LATENCY_SECONDS
+        assert max(latencies) < MAX_LATENCY_SECONDS

@@ -7,11 +7,16 @@ import pytest
 
 import shardwire
 from tests.support.cases import with_control
-from tests.support.platforms import collect_latencies, requires_etcd, wait_until
+from tests.support.platforms import (
+    MAX_LATENCY_SECONDS,
+    collect_latencies,
+    requires_etcd,
+    wait_until,
+)
 from tests.transfer.pull_scenarios import connect_to_node
 
 PULL_COUNT = 300
-# The README's figure for a burst of pulls (JO31).
+# Between 2 s and this, the failure is expected (JO31).
 MAX_BURST_LATENCY_SECONDS = 5
 
 
@@ -39,3 +44,5 @@ def test_raised_limit_admits_pulls_of_all_coordinators(has_trigger):
         print(f"{states=}, {max(latencies)=}, {sum(latencies)=}")
         assert states == {"committed": PULL_COUNT}
         assert max(latencies) < MAX_BURST_LATENCY_SECONDS
+        if max(latencies) > MAX_LATENCY_SECONDS:
+            pytest.xfail("JO31: an update exceeds 2 s beside a burst of pulls")
