@@ -136,6 +136,24 @@ def test_refresh_keeps_its_nodes_once_the_other_array_has_lost_its_name(platform
     assert list_first_nodes(lab, "other") == expected_nodes
 
 
+def test_refresh_follows_a_replaced_array_but_not_a_reused_name(platform):
+    lab = platform.connect("lab")
+    pull_events(lab, "other", colocate_with="base")
+    pull_events(lab, "sibling", colocate_with="base")
+    pull_events(lab, "chained", colocate_with="sibling")
+    lab.rename("base", "renamed")
+    lab.refresh("renamed").wait(60, replicated=True)
+    pull_events(lab, "base", partition_count=5)
+
+    lab.refresh("other").wait(60, replicated=True)
+    assert list_owners(lab, "other") == list_owners(lab, "renamed")
+
+    pull_events(lab, "renamed", partition_count=3, replace=True)
+    for name in ("other", "sibling", "chained"):
+        lab.refresh(name).wait(60, replicated=True)
+        assert list_owners(lab, name) == list_owners(lab, "base")
+
+
 def test_changes_during_a_rack_outage_neither_wait_for_the_rack_nor_end_the_colocation():
     """OS2, OS3."""
     preload = ["tests.transfer.long_restart_wait"]

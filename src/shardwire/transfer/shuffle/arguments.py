@@ -14,7 +14,7 @@ from shardwire.model.schema import deserialize_schema
 from shardwire.reordering import RowOrder, resolve_partition_by, resolve_sort_by
 from shardwire.rpc.endpoint import Caller
 from shardwire.transfer.messages import SliceSpec, SortBy
-from shardwire.transfer.shuffle.colocation import fetch_partitioning
+from shardwire.transfer.shuffle.colocation import fetch_partitioning, is_base_renamed_or_dropped
 from shardwire.transfer.shuffle.messages import Partitioning
 
 _PARTITIONS_PER_NODE = 4
@@ -70,8 +70,8 @@ async def resolve_partitioning(
     name = spec.colocate_with
     if name is not None:
         await authorize_array(context, caller, "read", name)
-    # If that array was renamed or dropped, a refresh keeps the nodes that it shares with others.
-    if name and (not is_refresh or (await load_array(context.catalog, name)).version):
+    version = (await load_array(context.catalog, spec.name)).version if is_refresh else None
+    if name and not (version and await is_base_renamed_or_dropped(context, version, name)):
         other = await load_current_version(context, caller, name)
         if (found := get_partitioning(other)) is None:
             raise InvalidRequestError(
@@ -90,7 +90,6 @@ async def resolve_partitioning(
             )
         return await fetch_partitioning(context, other)
     # Other arrays may be colocated with the one that a refresh replaces.
-    version = (await load_array(context.catalog, spec.name)).version if is_refresh else None
     found = get_partitioning(version) if version else None
     if version and found and spec.partition_count in (None, len(found[1])):
         return replace(await fetch_partitioning(context, version), may_reassign=True)

@@ -4,13 +4,17 @@ import asyncio
 from collections import Counter
 from contextlib import suppress
 
+from shardwire.arrays.records import load_array
+from shardwire.catalog.version_index import PARTITIONED
 from shardwire.cluster.placement import choose_partition_node, is_writable
 from shardwire.concurrency.thread_pool import ThreadPool
 from shardwire.context import ControlContext, WorkerContext
 from shardwire.errors import DataUnavailableError
 from shardwire.maintenance.jobs import Lease, run_job
+from shardwire.maintenance.snapshot import get_snapshot_reader
 from shardwire.manifest.storage import load_manifest
 from shardwire.model.metadata import Shard, Version
+from shardwire.transfer.reuse.search import decode_pull
 from shardwire.transfer.shuffle.messages import (
     LOCATE_PARTITIONS,
     Partitioning,
@@ -21,6 +25,24 @@ from shardwire.transfer.shuffle.messages import (
 _THREAD_COUNT = 16
 # A pull must be accepted even while a holder of the manifests is silent.
 _TIMEOUT_SECONDS = 1.5
+
+
+async def is_base_renamed_or_dropped(context: ControlContext, version: Version, name: str) -> bool:
+    """Return whether a refresh of `version` keeps its group, and ignores colocate_with=`name`."""
+    if (base := (await load_array(context.catalog, name)).version) is None:
+        return True
+    if (colocation_id := version.ordering.colocation_id) in ("", base.ordering.colocation_id):
+        return False
+    # `name` was replaced, or reused after a rename. A rename leaves the base in the group.
+    snapshot = await get_snapshot_reader(context.catalog, frozenset([PARTITIONED])).read_snapshot()
+    pulls = (
+        decode_pull(record.version)
+        for key, record in snapshot.records.items()
+        if key not in snapshot.retired_keys
+        and record.version.ordering.colocation_id == colocation_id
+    )
+    # A refresh of the renamed base records its new name, so the group's first array counts too.
+    return any(not pull or not pull.spec.colocate_with or pull.spec.name == name for pull in pulls)
 
 
 async def fetch_partitioning(context: ControlContext, version: Version) -> Partitioning:
