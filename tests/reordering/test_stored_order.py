@@ -201,6 +201,21 @@ def test_rebalancing_keeps_each_partition_on_one_node(replicas):
         )
 
 
+def test_rebalancing_does_not_move_a_group_with_its_small_unreplicated_array():
+    with shardwire.LocalPlatform({"mother": 1, "lab": 2}) as platform:
+        platform.connect("mother").write("readings", build_readings(1_500_000))
+        lab = platform.connect("lab")
+        pull_array(lab, "first", partition_by=["id"], partition_count=12)
+        options = {"partition_by": ["id"], "colocate_with": "first", "replicas": 1, "limit": 2000}
+        pull_array(lab, "small", **options)
+        before = list_first_nodes(lab, "first")
+
+        platform.add_node("lab")
+
+        wait_until(lambda: any(2 in each.nodes for each in lab.list_partitions("first")))
+        assert list_first_nodes(lab, "small") == list_first_nodes(lab, "first") == before
+
+
 def test_backups_keep_arrays_colocated_on_other_nodes(own_platform):
     lab = own_platform.connect("lab")
     pull_colocated_arrays(lab)

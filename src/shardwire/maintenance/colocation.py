@@ -39,6 +39,26 @@ def _choose_owners(records: Sequence[VersionRecord], nodes: Collection[int]) -> 
     ]
 
 
+def list_fixed_shards(versions: Sequence[Version]) -> set[Shard]:
+    """Return the only copies that rebalancing must not move, because more bytes would follow."""
+
+    def count_bytes(version: Version) -> int:
+        return sum(shard.stored_bytes for shard in version.shards)
+
+    partitioned = [version for version in versions if version.ordering.partition_by]
+    replicated_bytes = Counter[tuple[str, int]]()
+    for version in partitioned:
+        if version.replicas > 1:
+            replicated_bytes[_get_group_key(version)] += count_bytes(version)
+    return {
+        shard
+        for version in partitioned
+        if version.replicas == 1
+        and count_bytes(version) < replicated_bytes[_get_group_key(version)]
+        for shard in version.shards
+    }
+
+
 class Colocation:
     def __init__(self, snapshot: CatalogSnapshot, usable_nodes: frozenset[int]) -> None:
         """`snapshot` must have the index group PARTITIONED."""

@@ -21,6 +21,7 @@ from shardwire.cluster.placement import is_writable
 from shardwire.cluster.tasks import map_concurrently
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, OverloadedError, ShardwireError
+from shardwire.maintenance.colocation import list_fixed_shards
 from shardwire.maintenance.exclusive_intent import (
     ExclusiveIntent,
     Priority,
@@ -222,13 +223,15 @@ class Rebalancer:
         """Return True if no move can make usage more even."""
         usable_nodes = frozenset(nodes)
         is_stable = time.monotonic() > self._members_change_time + _STABLE_MEMBERSHIP_SECONDS
+        fixed_shards = list_fixed_shards(versions)
+        candidates = {s: each for s, each in self._groups.items() if each and s not in fixed_shards}
         movable = [
             shard
             for version in versions
             # Transfers and repair go first.
             if version.pending_transfer is None and (is_stable or version.replicas > 1)
             for shard in version.shards
-            if self._groups.get(shard) and not needs_repair(shard, version.replicas, usable_nodes)
+            if shard in candidates and not needs_repair(shard, version.replicas, usable_nodes)
         ]
         partitions = {s for each in versions if each.ordering.partition_by for s in each.shards}
         plan_moves = partial(balance.plan_moves, self._groups, partitions=partitions)
@@ -236,7 +239,7 @@ class Rebalancer:
         if not moves:
             # Memory may become free, and the other shards movable.
             unlimited = {n: c._replace(allowance_bytes=c.budget_bytes) for n, c in nodes.items()}
-            return not await asyncio.to_thread(plan_moves, self._groups, unlimited)
+            return not await asyncio.to_thread(plan_moves, candidates, unlimited)
         affected = defaultdict[str, list[Version]](list)
         for version in versions:
             if not moves.keys().isdisjoint(version.shards):
