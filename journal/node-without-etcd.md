@@ -17,7 +17,7 @@ Such a node answers every probe, but frees no memory, restores no copy and repor
 
 The node asks for the mark only if its own read fails *after* most of a sample of five peers have read the catalog. So
 neither an outage of etcd nor its end marks a node. It removes the mark itself, and rebalancing then refills it.
-A write that needs its failure domain still uses it, in its second round.
+A write, pull or restore that needs its failure domain still uses it.
 
 ## Measurements
 

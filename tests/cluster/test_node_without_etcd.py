@@ -93,13 +93,18 @@ def test_copies_leave_a_node_without_etcd_until_its_link_returns():
             return get_holders(name)
 
         assert 2 in write_array("single", replicas=1) & write_array("double")
+        write_array("saved", replicas=4)
+        client.create_backup("saved")
         with cut_from_etcd(platform, platform.get_node("lab", 2)):
             wait_until(lambda: 2 not in write_array("new"), interval=0.5)
             # No other node has these rows yet.
             assert client.read("single").read_all().equals(table)
             assert client.get_status().unavailable_row_count == 0
-            # The write needs the node's failure domain.
+            # These copies need the node's failure domain.
             assert write_array("everywhere", replicas=4) == {0, 1, 2, 3}
+            client.restore_backup("saved", new_name="restored")
+            client.pull("lab", "new", name="pulled", replicas=4).wait(60, replicated=True)
+            assert get_holders("restored") == get_holders("pulled") == {0, 1, 2, 3}
 
             wait_until(lambda: 2 not in get_holders("single") | get_holders("double"), interval=0.5)
             # Node 2 probes node 3, but cannot report it.
@@ -108,5 +113,5 @@ def test_copies_leave_a_node_without_etcd_until_its_link_returns():
             platform.get_node("lab", 3).start()
 
         wait_until(lambda: 2 in write_array("new"), interval=0.5)
-        for name in ("single", "double", "everywhere"):
+        for name in ("single", "double", "everywhere", "restored", "pulled"):
             assert client.read(name).read_all().equals(table)

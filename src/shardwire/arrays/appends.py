@@ -13,6 +13,7 @@ from shardwire.arrays.messages import AppendRowsRequest, InlineRows, MutationReq
 from shardwire.arrays.mutations import build_node_ticket
 from shardwire.arrays.placement import is_writable
 from shardwire.arrays.range_index import check_labels_are_columns
+from shardwire.cluster.placement import resolve_write_members
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, InvalidRequestError, OverloadedError
 from shardwire.model.metadata import Shard, Version
@@ -86,8 +87,9 @@ def extend_schema(current: Version, added_schemas: Sequence[bytes]) -> Version:
     return current if schema is original else replace(current, schema=serialize_schema(schema))
 
 
-def list_writable_nodes(context: ControlContext) -> list[int]:
-    if not (nodes := [m.node for m in context.membership.list_members() if is_writable(m)]):
+def list_writable_nodes(context: ControlContext, replicas: int = 1) -> list[int]:
+    members = resolve_write_members(context.membership.list_members(), replicas)
+    if not (nodes := [member.node for member in members if is_writable(member)]):
         if not context.membership.is_started:
             raise OverloadedError(f"node {context.config.node} has not registered yet")
         raise DataUnavailableError("every node is down or draining")

@@ -11,7 +11,7 @@ from shardwire.arrays.messages import PUT_EXTENT, PutExtentRequest, StagedExtent
 from shardwire.arrays.placement import choose_holders
 from shardwire.cluster.holder_errors import choose_error_type, combine_holder_errors
 from shardwire.cluster.members import Member
-from shardwire.cluster.placement import MemoryLoads, subdivide_domains
+from shardwire.cluster.placement import MemoryLoads, resolve_write_members
 from shardwire.concurrency.adaptive_timeout import AdaptiveTimeout
 from shardwire.encoding import Block, get_row_count
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, NodeUnreachableError
@@ -69,7 +69,7 @@ class Uploader:
         self.set_members(members)
 
     def set_members(self, members: Sequence[Member]) -> None:
-        self._members = {m.node: m for m in subdivide_domains(members, self._replicas)}
+        self._members = {m.node: m for m in resolve_write_members(members, self._replicas)}
 
     def upload_extent(
         self,

@@ -181,9 +181,9 @@ async def _load_version(
         generate_id(), intent_id, "" if request.new_name == array else operation_id
     )
     members = context.membership.list_members()
-    nodes = list_writable_nodes(context)
     domain_count = len({member.failure_domain for member in members})
     replicas = resolve_replicas(members, min(record.version.replicas, domain_count))
+    nodes = list_writable_nodes(context, replicas)
     saved = record.version.shards
     keeps_layout = record.nodes == tuple(m.node for m in members if not m.is_draining)
     moves = messages.HolderMoves()

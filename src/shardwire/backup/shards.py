@@ -15,7 +15,7 @@ from shardwire.backup.messages import Check, LoadShardRequest, ShardBackupReques
 from shardwire.backup.object_jobs import ObjectJobs
 from shardwire.backup.objects import derive_object_id, fetch_first_copy
 from shardwire.cluster.members import Member
-from shardwire.cluster.placement import subdivide_domains
+from shardwire.cluster.placement import resolve_write_members
 from shardwire.context import WorkerContext
 from shardwire.errors import (
     ConflictError,
@@ -90,7 +90,7 @@ def load_shard(context: WorkerContext, request: LoadShardRequest, lease: Lease) 
         for section in request.sections
         for extent in _list_section(context, request.array, section)
     ]
-    members = subdivide_domains(context.directory.list_members(), request.replicas)
+    members = resolve_write_members(context.directory.list_members(), request.replicas)
     # A draining node may have a file that no other has. Repair then moves that copy.
     domains = {member.node: member.failure_domain for member in members if member.is_alive}
     writable = {member.node for member in members if is_writable(member)}

@@ -69,6 +69,22 @@ def subdivide_domains(members: Sequence[Member], replicas: int) -> Sequence[Memb
     return [assign_group(each) if each.failure_domain == domain else each for each in members]
 
 
+def resolve_write_members(members: Sequence[Member], replicas: int) -> Sequence[Member]:
+    """Like `subdivide_domains`, but clear `lacks_catalog` in the domains that `replicas` needs.
+
+    Repair does not use this, because it moves the copies off those nodes.
+    """
+    members = subdivide_domains(members, replicas)
+    domains = {member.failure_domain for member in members if is_writable(member)}
+    marked = [m for m in members if m.lacks_catalog and m.is_alive and not m.is_draining]
+    spare_domains = sorted({member.failure_domain for member in marked} - domains)
+    added_domains = spare_domains[: max(0, replicas - len(domains))]
+    return [
+        replace(member, lacks_catalog=False) if member.failure_domain in added_domains else member
+        for member in members
+    ]
+
+
 def get_configured_domain(member: Member) -> str:
     """Undo `subdivide_domains`."""
     return member.failure_domain.partition(_SUBDOMAIN_SEPARATOR)[0]

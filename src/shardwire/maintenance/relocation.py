@@ -17,7 +17,7 @@ from shardwire.cluster.domains import (
     verify_holder_sets,
 )
 from shardwire.cluster.members import Member
-from shardwire.cluster.placement import subdivide_domains
+from shardwire.cluster.placement import resolve_write_members, subdivide_domains
 from shardwire.concurrency.thread_pool import ThreadPool
 from shardwire.context import WorkerContext
 from shardwire.errors import DataUnavailableError, InsufficientMemoryError, OverloadedError
@@ -153,7 +153,8 @@ class _Relocation:
         return Move(holders, source, successor, extent.stored_bytes)
 
     def _list_members(self) -> Sequence[Member]:
-        return subdivide_domains(self._context.directory.list_members(), self._request.replicas)
+        resolve = subdivide_domains if self._request.is_background else resolve_write_members
+        return resolve(self._context.directory.list_members(), self._request.replicas)
 
     def _list_sources(self, holders: tuple[int, ...], target: int | None = None) -> tuple[int, ...]:
         """A drain copies the objects of an open write to a node that no manifest lists."""

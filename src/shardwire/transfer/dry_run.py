@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from shardwire.arrays.placement import is_writable
 from shardwire.cluster.calls import get_peer_caller
 from shardwire.cluster.fan_out import collect_answers
-from shardwire.cluster.placement import subdivide_domains
+from shardwire.cluster.placement import resolve_write_members
 from shardwire.cluster.tasks import run_until_first
 from shardwire.context import ControlContext
 from shardwire.errors import DataUnavailableError, OutcomeUnknownError
@@ -111,7 +111,9 @@ async def _plan_slice(
     shard_runs, free_bytes = await asyncio.gather(
         counter.count_shards(snapshot), _fetch_free_bytes(context)
     )
-    members = {m.node: m for m in subdivide_domains(context.membership.list_members(), replicas)}
+    members = {
+        m.node: m for m in resolve_write_members(context.membership.list_members(), replicas)
+    }
     capacities = {
         n: free_bytes[n] for n, m in members.items() if n in free_bytes and is_writable(m)
     }

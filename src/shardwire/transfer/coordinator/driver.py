@@ -9,7 +9,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from shardwire.cluster.members import Member
-from shardwire.cluster.placement import subdivide_domains
+from shardwire.cluster.placement import resolve_write_members
 from shardwire.context import ControlContext
 from shardwire.errors import ShardwireError
 from shardwire.rpc.command_queue import Shape, Turn, get_statement_shape
@@ -251,7 +251,8 @@ class Coordinator:
 
     def _get_members(self) -> dict[int, Member]:
         return {
-            m.node: m for m in subdivide_domains(self._membership.list_members(), self._replicas)
+            m.node: m
+            for m in resolve_write_members(self._membership.list_members(), self._replicas)
         }
 
     def _notify_waiters(self) -> None:

@@ -9,7 +9,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from shardwire.arrays.placement import SCATTER_WIDTH, is_writable
-from shardwire.cluster.placement import subdivide_domains
+from shardwire.cluster.placement import resolve_write_members
 from shardwire.concurrency.thread_pool import ThreadPool
 from shardwire.context import WorkerContext
 from shardwire.errors import (
@@ -166,7 +166,7 @@ def _complete_copies(
 
     Those are the extents of stripes with links, each of which has its own holders.
     """
-    members = subdivide_domains(context.directory.list_members(), request.replicas)
+    members = resolve_write_members(context.directory.list_members(), request.replicas)
     domains = {m.node: m.failure_domain for m in members if m.node not in request.excluded_nodes}
     writable_nodes = [member.node for member in members if is_writable(member)]
     confirmed = {extent_id: list[int]() for extent_id in planned_holders}
