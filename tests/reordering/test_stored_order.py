@@ -202,7 +202,8 @@ def test_rebalancing_keeps_each_partition_on_one_node(replicas):
 
 
 def test_rebalancing_does_not_move_a_group_with_its_small_unreplicated_array():
-    with shardwire.LocalPlatform({"mother": 1, "lab": 2}) as platform:
+    preload = ["tests.reordering.immediate_rebalancing"]
+    with shardwire.LocalPlatform({"mother": 1, "lab": 2}, preload=preload) as platform:
         platform.connect("mother").write("readings", build_readings(1_500_000))
         lab = platform.connect("lab")
         pull_array(lab, "first", partition_by=["id"], partition_count=12)
