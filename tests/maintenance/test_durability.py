@@ -242,6 +242,20 @@ def test_targets_follow_free_memory_failure_domains_and_shared_blocks():
     assert max(counts.values()) <= 1.3 * 790 / 56
 
 
+@pytest.mark.parametrize(("is_alive", "expected_count"), [(True, 20), (False, 30)])
+def test_copies_of_a_node_without_etcd_leave_memory_to_writers(is_alive, expected_count):
+    marked = replace(build_member(2, is_alive=is_alive), lacks_catalog=True)
+    loads, targets = MemoryLoads(MAX_EXCESS_UTILIZATION), {}
+    for node in (0, 1):
+        loads.set_load(node, 64 * MIB, 100 * MIB)
+    chooser = TargetChooser([build_member(0), build_member(1), marked], loads)
+    copies = [Copy(str(index), MIB, (0, 2)) for index in range(30)]
+
+    chooser.assign_targets(DeficitRequest(Shard(0), 2, frozenset([2])), copies, {}, targets)
+
+    assert list(targets.values()) == [(1,)] * expected_count
+
+
 def test_current_version_is_readable_by_id_after_compaction_and_drain():
     table = generate_table(300_000)
     with shardwire.LocalPlatform({"mother": 5, "lab": 1}) as platform:

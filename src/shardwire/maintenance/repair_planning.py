@@ -57,7 +57,7 @@ from shardwire.store.budget import compute_headroom
 
 # The nodes within this utilization of the mean share the work, so that many links carry it.
 MAX_EXCESS_UTILIZATION = 0.03
-# The most to which a whole partition, or a copy for a domain that is down, may fill a node.
+# The most to which a whole partition, or a copy that adds no failure domain, may fill a node.
 _MAX_UTILIZATION = 0.85
 # Covers a worker's restart. A plan without that node gives its share to the other nodes.
 MAX_USAGE_WAIT_SECONDS = 10.0
@@ -172,7 +172,7 @@ class TargetChooser:
                 and self.loads.get_utilization(node, copy.stored_bytes - byte_count) < 1
             ]
             preferred += [] if successor is None else [members[successor]]
-            is_allowed = partial(self._may_take_copy, holders, copy.stored_bytes)
+            is_allowed = partial(self._may_take_copy, holders, copy, request.replicas)
             nodes = place_copies(filter(is_allowed, preferred), request.replicas, holders)
             holders += [members[node] for node in nodes]
             candidates = (members[member.node] for member in self._iterate_candidates())
@@ -198,12 +198,18 @@ class TargetChooser:
                 self._advance_turn(others[-1], copy.stored_bytes)
         return added_bytes
 
-    def _may_take_copy(self, holders: Sequence[Member], byte_count: int, member: Member) -> bool:
-        """A second copy in one failure domain leaves memory to writers, which must continue."""
-        return (
-            get_configured_domain(member) not in map(get_configured_domain, holders)
-            or self.loads.get_utilization(member.node, byte_count) < _MAX_UTILIZATION
-        )
+    def _may_take_copy(
+        self, holders: Sequence[Member], copy: Copy, replicas: int, member: Member
+    ) -> bool:
+        """A copy that adds no failure domain leaves memory to writers, which must continue."""
+        if self.loads.get_utilization(member.node, copy.stored_bytes) < _MAX_UTILIZATION:
+            return True
+        # A node without etcd still serves its copies.
+        sources = filter(None, map(self._members.get, copy.sources))
+        marked = [m for m in sources if m.lacks_catalog and m.is_alive and not m.is_draining]
+        domains = set(map(get_configured_domain, [*holders, *marked]))
+        is_complete = bool(marked) and len(domains) >= replicas
+        return not is_complete and get_configured_domain(member) not in domains
 
     def _iterate_candidates(self) -> Iterator[Member]:
         count = len(self._candidates)
