@@ -91,7 +91,7 @@ class StateAccumulator:
         self._merge_threshold = _MIN_MERGE_BYTES
         # The merged samples of the first `_sampled_count` states.
         self._sample: list[pa.Table] = []
-        self._sampled_count = 0
+        self._sampled_count = self._sampled_row_count = 0
         self._is_closed = False
 
     def close(self) -> None:
@@ -125,6 +125,7 @@ class StateAccumulator:
                 table = self._plan.merge_states(table)
                 self.states, self.byte_count = [table], _measure_table(table)
                 self.row_count, self._sample, self._sampled_count = table.num_rows, [], 0
+                self._sampled_row_count = 0
             growth = min(self.byte_count, self._memory.query_limit // 8)
             self._merge_threshold = max(self.byte_count + growth, _MIN_MERGE_BYTES)
             return table
@@ -137,9 +138,14 @@ class StateAccumulator:
             tables = [*self._sample, sample_keys(pa.concat_tables(added), names)]
             self._sample = [self._plan.merge_states(pa.concat_tables(tables))]
             self._sampled_count = len(self.states)
-        kept_bytes = SAMPLE_STRIDE * self._sample[0].nbytes
+            self._sampled_row_count += tables[-1].num_rows
+        # One large value in the sample inflates the first estimate, but not the second.
+        kept_share = min(
+            SAMPLE_STRIDE * self._sample[0].nbytes / self.byte_count,
+            self._sample[0].num_rows / max(1, self._sampled_row_count),
+        )
         is_near_limit = self.byte_count > self._memory.query_limit // 4
-        return bool(kept_bytes < _MAX_KEPT_SHARES[is_near_limit] * self.byte_count)
+        return bool(kept_share < _MAX_KEPT_SHARES[is_near_limit])
 
     def compute_result(self) -> pa.Table:
         """Free the states, because the caller makes a further copy."""
