@@ -11,7 +11,7 @@ IMPORT_ALL_MODULES = """
 import importlib, pkgutil, sys, shardwire
 for module in pkgutil.walk_packages(shardwire.__path__, "shardwire."):
     # Nodes do not import the optional engines, which this interpreter lacks.
-    if module.name in ("shardwire.dask", "shardwire.polars"):
+    if module.name in ("shardwire.client.dask_shuffle", "shardwire.dask", "shardwire.polars"):
         continue
     importlib.import_module(module.name)
     assert not sys._is_gil_enabled(), f"importing {module.name} turned the GIL on"
