@@ -16,7 +16,13 @@ from chaos.profiles import PROFILES
 from chaos.runner import run_local_seed
 from shardwire.sample_data import generate_events
 from tests.conftest import IDLE_CORE_COUNT
-from tests.overload.probes import assert_prompt, prepare_clients, probe_latency, start_platform
+from tests.overload.probes import (
+    assert_prompt,
+    connect_to_node,
+    prepare_clients,
+    probe_latency,
+    start_platform,
+)
 from tests.support.platforms import (
     MAX_LATENCY_SECONDS,
     generate_random_table,
@@ -111,18 +117,24 @@ def select_newest(share):
     return f"event_id >= {int(ROW_COUNT * (1 - share))}"
 
 
-def test_aggregates_are_prompt_beside_twelve_pulls(cores):
-    """P3.a, JO8: each source core has about the data and the queries of `benchmarks.peak`."""
+@pytest.mark.parametrize("has_paused_node", [False, True])
+def test_aggregates_are_prompt_beside_twelve_pulls(cores, has_paused_node):
+    """P3.a, JO8, MJ1: each source core has about the data and the queries of `benchmarks.peak`."""
     filters = [select_newest(share) for share in (0.075, 0.04, 0.03, 0.025, 0.02, 0.01)]
     filters += ["value > 925.5", "is_alarm", "value BETWEEN 100.5 AND 145.5", "channel < 45"]
     filters += ["is_alarm AND value > 300.5", "channel > 970 AND value > 400.5"]
     destinations = [f"lab{index}" for index in range(len(filters))]
-    clusters = {"mother": 2} | dict.fromkeys(destinations, 1)
+    clusters = {"mother": 2 + has_paused_node} | dict.fromkeys(destinations, 1)
     with (
-        shardwire.LocalPlatform(clusters, node_memory_bytes=3 << 30, core_count=1) as platform,
+        shardwire.LocalPlatform(
+            clusters,
+            node_memory_bytes=3 << 30,
+            core_count=1,
+            catalog="etcd" if has_paused_node else "sqlite",
+        ) as platform,
         ThreadPoolExecutor(200) as pool,
     ):
-        mother = platform.connect("mother")
+        mother = connect_to_node(platform, "mother", 0)
         start_rows = range(0, ROW_COUNT, BATCH_ROW_COUNT)
         mother.write("events", (generate_events(0, row, BATCH_ROW_COUNT) for row in start_rows))
         for cluster in clusters:
@@ -142,6 +154,8 @@ def test_aggregates_are_prompt_beside_twelve_pulls(cores):
         idle_seconds = start_query("site", select_newest(0.01)).result()
         pulls = [pool.submit(run_pull, *pair) for pair in zip(destinations, filters, strict=True)]
         aggregates, full_scans = [], []
+        if has_paused_node:
+            platform.get_node("mother", 2).pause()
         while not all(pull.done() for pull in pulls):
             if len(aggregates) % 12 == 0:
                 full_scans.append(start_query("is_alarm", "value > 900.5"))
