@@ -57,6 +57,7 @@ CPU time. Two attempts on 32 idle cores gave no figure: one lacked a package, an
 | Each counts for 1 s of CPU time, not of waiting | Chaos profile `overload`, p99 of updates; of queries and listings at the source | 7.7; 4.5 s | 4.2; 1.4 s |
 | A pull's age includes its wait at the source | 300 pulls of 20 users, slowest update (ZH1) | 9.8 s | 2.0, 2.7, 3.5 s |
 | Acceptances are charged to the pull's flow | 400 pulls: last acceptance; all committed (JO31) | 9.1; 9.6 s | 3.4, 3.7; 10.9, 9.5 s |
+| One that [waited in its client](bugs/JO31-burst-of-pulls.md) fills the share | The last acceptance, on five EPYC cores | 4.9, 6.8 s | 2.1 to 3.0 s |
 
 The pacers accepted those 400 in 3.3 s, and committed them in 18 s, on an earlier commit. My first guess
 was that shares alone would need no rule for overdue commands. But 24 flows on each of several nodes,

@@ -82,7 +82,25 @@ commands in a run, so its p99 is nearly its maximum. Cells have the p99 in ms of
 | | | 107, 126, 228 | 53, 106, 160 | 10.28, 8.85 (86%) | 45% |
 | | | 131, 157, 240 | 83, 89, 157 | 11.04, 8.83 (80%) | 44% |
 
-The source's commands became slower, beside 2.4 times as many pulls. A busy host was not measured.
+The source's commands became slower, beside 2.4 times as many pulls.
+
+### On a busy host
+
+`benchmarks.commands pulls --node-cores 8 --rate 24 --node-gigabytes 10 --rounds 1 --seconds 10 --pulls 8 --busy-host`, on another such VM.
+One process spins on each of the 32 cores, from the end of the first pulls. A kind has 33 to 52 commands. The target of 2 s is met.
+
+| Version | Destination | Source | Pulls a second: alone, beside commands |
+|---|---|---|---|
+| 0.6.0 | 728, **2,816, 3,782** | 79, 66, 118 | 2.80, 2.99 (107%) |
+| | 359, 1,569, **2,410** | 74, 61, 99 | 3.61, 3.67 (102%) |
+| | 1,103, 1,292, **3,849** | 73, 72, 117 | 3.00, 2.91 (97%) |
+| New | 417, 176, 1,084 | 96, 67, 123 | 4.42, 3.99 (90%) |
+| | 451, 167, 670 | 89, 94, 167 | 4.86, 4.63 (95%) |
+| | 195, 170, 387 | 83, 71, 114 | 5.02, 4.89 (97%) |
+
+Those spinners share one session. **With a session for each, neither version finished within 95 s,** in three runs each. Linux divides
+the cores among sessions, so by calculation both clusters and their etcd then share about one core. On four cores of a machine that was
+busy anyway, with half of the rate and a quarter of the rows, that case gave the new version a p99 of 12 s for changes at the destination.
 
 ## 64 → 24 with 500 columns
 

@@ -40,3 +40,7 @@ lasts from about 8 to 18 s. Each figure is one run, on five cores that other job
 
 With the [node's queue](../command-queue.md), one run on four cores had a p99 of 4.2 s for updates and
 2.7 s for deletes, and under 2 s for reads, queries and new pulls. The profile's six cores were not tried.
+
+With [one thread for all streams](../one-stream-thread.md), two runs on five idle EPYC cores were cut off about 50 s after their first burst.
+In one, every class had a p99 of at most 1.6 s. In the other, updates had 3.3 s (6 of 148 late), and deletes and the source's row commands 2.1 s.
+A second burst may have begun unrecorded before the end. It stays open.

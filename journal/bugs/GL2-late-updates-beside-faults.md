@@ -12,3 +12,5 @@
   In one run on a busy machine, the p99 was 5.5 s for updates (15 of 78 late) and 6.3 s for deletes.
 - **Cost:** None.
 - **Later:** A trace [rules out admission](../command-queue.md#why-updates-are-late-in-the-chaos-runs-gl2).
+- **With one thread for all streams:** In one run on five idle EPYC cores, the p99 was 5.6 s for updates (27 of 98 late) and 9.3 s for deletes,
+  and 2.5 to 5.9 s for the other row commands and the probes. That covers the first 62 s of the workload, with its 46 faults.

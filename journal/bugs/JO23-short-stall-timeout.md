@@ -1,4 +1,4 @@
-# JO23: Pulls with a short `stall_timeout` fail without an outage (open on saturated cores)
+# JO23: Pulls with a short `stall_timeout` fail without an outage (open)
 
 - **Found by:** A model that read the journal and the documents.
 - **Symptom:** On 10 Mbit/s links, some pulls with `stall_timeout=0.5` fail.
@@ -15,3 +15,4 @@
   real outages late, so none was added.
 - **0.6.0:** One platform on four busy cores passed 3 runs of 3. Four at once, at four runnable threads for
   each core, failed 5 of 8.
+- **With one thread for all streams:** On five idle EPYC cores, 5 of 7 runs failed, with one to five of the eight pulls. So it needs no saturated cores.

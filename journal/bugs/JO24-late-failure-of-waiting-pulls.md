@@ -1,4 +1,4 @@
-# JO24: Pulls that waited for a slot failed 7 s late (open on saturated cores)
+# JO24: Pulls that waited for a slot failed 7 s late
 
 - **Found by:** the developers of an earlier release.
 - **Symptom:** With `stall_timeout=20`, the last of 250 pulls failed 27.4 s after the source was
@@ -28,7 +28,6 @@
 In eight runs on five cores of a busy machine, the last of 100 streaming pulls failed after 10.7 to
 11.1 s, against 12.4 s before and a limit of 13 s.
 
-**Still open:** With 250 pulls, seven runs took 21.2 to 22.0 s and one took 23.5 s, against 22.9 s
-before and a limit of 23 s. The slow run was not traced, so the test keeps its non-strict mark. In the
-traced runs, the coordinator and each receiver used over half a core during the outage.
-Two runs of 0.6.0 on four busy cores took 21.5 and 22.8 s.
+With 250 pulls, seven runs then took 21.2 to 22.0 s and one took 23.5 s, against a limit of 23 s.
+With [one thread for all streams](../one-stream-thread.md), ten runs took 21.0 to 21.7 s, seven of them on five idle
+cores and three on four busy ones. The test is no longer expected to fail.

@@ -10,3 +10,5 @@
 - **Test:** `test_aggregates_are_prompt_beside_twelve_pulls` is that attempt. It needs `--full-scale`,
   and passes.
 - **Cost:** None.
+- **With one thread for all streams:** In four runs of that test on idle cores, aggregates took at most 0.13 to 0.39 s. The run on
+  250 machines was not repeated, so this stays open. No local test shows it, so none is expected to fail.

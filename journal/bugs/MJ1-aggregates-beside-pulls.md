@@ -19,3 +19,5 @@
 - **Cost:** Beside scans at 80% of a node's capacity, pulls from it run at 1.3 to 2.1 a second instead of 2.8
   to 3.4. A leader keeps up to 0.26 s of work that no other holder can take, instead of 0.05 s. The new order
   lowers the goodput of `benchmarks.overload` by 0 to 17%, which still meets its targets.
+- **A local attempt at the open case:** `test_aggregates_are_prompt_beside_twelve_pulls` also pauses one of three source nodes. In three runs, aggregates
+  then took at most 0.72 s, so it does not show the bug, and is not expected to fail.

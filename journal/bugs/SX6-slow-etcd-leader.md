@@ -18,3 +18,4 @@
 - **Test:** `tests/catalog/test_slow_etcd_disk.py`.
 - **Cost:** Three status requests, and up to six for metrics, in about 0.7 s, while catalog requests take
   over 0.2 s.
+- **Still open:** A leader's slow link or busy cores do not move its role. That case has no test, and was not measured again.

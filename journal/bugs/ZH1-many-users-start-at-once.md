@@ -22,6 +22,6 @@
 - **Cost:** If four or more users start pulls through one node at once, the third and later ones
   share slots. With more than eight, even a user's only pull can wait for its turn. No limit covers a
   whole cluster.
-- **Later:** The [node's queue](../command-queue.md) replaced the pacers. In three runs on four cores, the
-  slowest update took 2.0, 2.7 and 3.5 s against the test's limit of 5 s, so the test has no mark. The
-  README lists the excess over 2 s with JO31.
+- **Later:** The [node's queue](../command-queue.md) replaced the pacers. The slowest update then took 2.0 to 3.5 s on four cores,
+  and the test allowed 5 s (KA75). With [one thread for all streams](../one-stream-thread.md) it takes 1.3 to 1.6 s, in four runs on
+  five idle EPYC cores. The test now requires the promised 2 s.

@@ -78,11 +78,6 @@ def test_many_streaming_pulls_fail_within_stall_timeout(has_trigger):
 
 
 @with_control
-@pytest.mark.xfail(
-    raises=(AssertionError, pytest.fail.Exception, shardwire.ShardwireError),
-    strict=False,
-    reason="JO24: Pulls that wait for a slot fail 7 s late",
-)
 @pytest.mark.idle_cores
 def test_pulls_that_wait_for_a_slot_fail_within_stall_timeout(has_trigger):
     """P4.a, JO24: the control has 4 pulls instead of 250, so none waits for a slot."""
