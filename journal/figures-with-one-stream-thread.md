@@ -134,4 +134,19 @@ So memory is the next limit. The default of two cores for each node was not trie
 | A scattered 30% at 50 Mbit/s | 2,152, 2,161, 2,160; the second is replicated after 4,595 | 2,143 | 3,261 |
 | 100 rows at 1 Gbit/s | 67, 70, 68 | 83 | 50 |
 
-**Not measured again:** sorted pulls, and slow or lost receivers. [Preemptible scans](preemptible-scans.md) has the hot shard and overload.
+## A slow or lost receiver
+
+`benchmarks.faults --nodes 16 8 --gigabytes 1.43 --link-mbit 40 --progress 0.9 --repeats 1 --platforms 3`, at 250278cf, in seconds.
+
+| Version | No fault | One receiver at 10 Mbit/s | One lost at 90% |
+|---|---|---|---|
+| 0.6.0 | 5.72, 5.73, 5.73 | 6.84, 7.27, 7.28 | 7.67, 7.37, 7.36 |
+| New | 5.73, 5.72, 5.73 | 6.60, 6.74, 7.01 | 7.38, 7.43, 7.36 |
+
+## Sorted pulls
+
+Warm ones took 1.03 to 1.38 s, against 0.88 to 2.01 s for 0.6.0, on a host that took much of the CPU time. In the two quieter
+pairs the new version was up to 20% slower. A sort by computed text of 60 kB takes about 1.4 times as long since
+[large rows are sampled too](bugs/KP1-slow-node-keeps-its-partitions.md), on busy cores; that cause is inferred.
+
+[Preemptible scans](preemptible-scans.md) has the hot shard and overload.
