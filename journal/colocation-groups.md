@@ -30,5 +30,5 @@ its control process used 0.72 s of CPU time in 20 s and 268 MB, against 0.64 s a
 In 15 outages of a node beside pulls, refreshes, restores and updates, the group had converged 1.1 to 5.7 s after
 the node's return or the operation's end.
 
-Arrays that 0.6.0 stored have no group until they are
-pulled again. They follow the function, and a restore gives them their owners in turn as before.
+An array that 0.6.0 stored is a group of its own, which later pulls and refreshes with its name in
+`colocate_with` join ([GR6](bugs/GR6-base-without-a-group.md)). Such arrays follow the function, and a restore gives them their owners in turn as before.

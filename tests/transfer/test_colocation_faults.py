@@ -154,6 +154,23 @@ def test_refresh_follows_a_replaced_array_but_not_a_reused_name(platform):
         assert list_owners(lab, name) == list_owners(lab, "base")
 
 
+def test_restore_joins_a_base_without_a_colocation_id():
+    preload = ["tests.transfer.base_without_group"]
+    with shardwire.LocalPlatform({"source": 1, "lab": 3}, preload=preload) as platform:
+        platform.connect("source").write("events", {"key": np.arange(100_000)})
+        lab = platform.connect("lab")
+        pull_events(lab, "base", partition_count=12)
+        pull_events(lab, "other", colocate_with="base")
+        lab.create_backup("other")
+        lab.drop("other")
+        lab.drain_node(2)
+        lab.cancel_drain(2)
+
+        lab.restore_backup("other")
+
+        assert list_owners(lab, "other") == list_owners(lab, "base")
+
+
 def test_changes_during_a_rack_outage_neither_wait_for_the_rack_nor_end_the_colocation():
     """OS2, OS3."""
     preload = ["tests.transfer.long_restart_wait"]

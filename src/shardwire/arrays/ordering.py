@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from shardwire.model.metadata import Ordering, Shard, Version
 from shardwire.model.schema import deserialize_schema, get_field_id
 from shardwire.reordering import RowOrder
+from shardwire.system.checksum import compute_checksum
 
 
 def build_ordering(schema: pa.Schema, order: RowOrder, colocation_id: str = "") -> Ordering:
@@ -23,6 +24,11 @@ def build_ordering(schema: pa.Schema, order: RowOrder, colocation_id: str = "") 
         tuple((field_ids[key.column_index], key.is_descending) for key in order.sort_keys),
         colocation_id if order.partition_indices else "",
     )
+
+
+def get_colocation_id(version: Version) -> str:
+    """Release 0.6.0 recorded no ID. A hash replaces it, because other arrays' readers see it."""
+    return version.ordering.colocation_id or f"{compute_checksum(version.array.encode()):x}"
 
 
 def get_partitioning(version: Version) -> tuple[list[str], list[int]] | None:

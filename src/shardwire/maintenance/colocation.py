@@ -10,6 +10,7 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
+from shardwire.arrays.ordering import get_colocation_id
 from shardwire.cluster.placement import choose_partition_node
 from shardwire.maintenance.snapshot import CatalogSnapshot, VersionRecord
 from shardwire.model.metadata import Shard, Version
@@ -17,8 +18,7 @@ from shardwire.model.metadata import Shard, Version
 
 def _get_group_key(version: Version) -> tuple[str, int]:
     partition_count = len(version.published_row_counts or version.shards)
-    # Release 0.6.0 recorded no ID.
-    return version.ordering.colocation_id or version.array, partition_count
+    return get_colocation_id(version), partition_count
 
 
 def _choose_owners(records: Sequence[VersionRecord], nodes: Collection[int]) -> Sequence[int]:

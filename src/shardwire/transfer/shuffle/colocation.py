@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from contextlib import suppress
 
+from shardwire.arrays.ordering import get_colocation_id
 from shardwire.arrays.records import load_array
 from shardwire.catalog.version_index import PARTITIONED
 from shardwire.cluster.placement import choose_partition_node, is_writable
@@ -31,7 +32,7 @@ async def is_base_renamed_or_dropped(context: ControlContext, version: Version, 
     """Return whether a refresh of `version` keeps its group, and ignores colocate_with=`name`."""
     if (base := (await load_array(context.catalog, name)).version) is None:
         return True
-    if (colocation_id := version.ordering.colocation_id) in ("", base.ordering.colocation_id):
+    if (colocation_id := version.ordering.colocation_id) in ("", get_colocation_id(base)):
         return False
     # `name` was replaced, or reused after a rename. A rename leaves the base in the group.
     snapshot = await get_snapshot_reader(context.catalog, frozenset([PARTITIONED])).read_snapshot()
@@ -60,7 +61,7 @@ async def fetch_partitioning(context: ControlContext, version: Version) -> Parti
     if live_nodes := [member.node for member in members if is_writable(member)]:
         for index in absent_owners:
             nodes[index] = (choose_partition_node(index, live_nodes, nodes[index]),)
-    colocation_id = version.ordering.colocation_id
+    colocation_id = get_colocation_id(version)
     return Partitioning(len(nodes), tuple(nodes), False, colocation_id, absent_owners)
 
 
