@@ -147,6 +147,6 @@ So memory is the next limit. The default of two cores for each node was not trie
 
 Warm ones took 1.03 to 1.38 s, against 0.88 to 2.01 s for 0.6.0, on a host that took much of the CPU time. In the two quieter
 pairs the new version was up to 20% slower. A sort by computed text of 60 kB takes about 1.4 times as long since
-[large rows are sampled too](bugs/KP1-slow-node-keeps-its-partitions.md), on busy cores; that cause is inferred.
+[large rows are sampled too](bugs/KP2-sample-misses-rare-large-rows.md), on busy cores; that cause is inferred.
 
 [Preemptible scans](preemptible-scans.md) has the hot shard and overload.
